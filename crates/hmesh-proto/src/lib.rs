@@ -24,7 +24,7 @@
 //! | `detect::replicas` | the index of each held site |
 //! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
 //! | `control` | operators' commands, and analysts' actions |
-//! | `query` | analysts' questions, deciders' requests for copies, and problems for operators |
+//! | `query` | analysts' questions, deciders' requests for copies, and problems for operators; announcements between outputs |
 //! | `mesh` | [`Mesh`], which routes between all of them |
 //!
 //! A *part* is a field of [`Mesh`], such as `Replicator`. Its methods take the `Context` and the lower

@@ -3,7 +3,7 @@
 - State: fixed for events after the flood; inside it, a limit
 - Found by: a tester on real processes, a model
 - Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `the_ring_decides_an_event_that_follows_a_flood_and_its_replay_on_a_vessel_of_release_0_2`, `a_replay_of_the_start_of_a_running_flood_of_release_0_2_is_no_second_source`, `a_vessel_of_release_0_2_is_taken_to_have_every_event_of_the_time_of_its_flood`
-- Cost: an event that follows the flood by at most 30 s alerts after 11 minutes
+- Cost: an event that follows the flood by at most 10.5 minutes alerts after 11 minutes
 - Remaining: no alert by node for an event that is dated inside that vessel's flood
 
 One node of the vessel got 102 events of one host, and another got one further event of that host, dated 100 s or 3,000 s later. No alert came within 130 s.

@@ -319,9 +319,14 @@ fn a_flooded_vessel_that_never_answers_delays_a_decision_by_one_wait() {
 }
 
 /// Checks that only an event after the flood of `origin`, whose withheld events are unknown, is a second source.
-fn check_unknown_flood(fleet: &mut Fleet, [replayed, later]: &[Key; 2], other: HostIndex) {
+fn check_unknown_flood(
+    fleet: &mut Fleet,
+    [replayed, later]: &[Key; 2],
+    other: HostIndex,
+    later_id: u32,
+) {
     fleet.submit_observations(other, &build_named_events(replayed, None, [600, 602]));
-    fleet.submit_observations(other, &build_named_events(later, None, [40_000]));
+    fleet.submit_observations(other, &build_named_events(later, None, [later_id]));
     fleet.expect_alert(later, TIMELY_MS);
     fleet.expect_no_alert(replayed, 2 * REPAIR_MS);
 }
@@ -356,7 +361,11 @@ fn start_fleet_with_old_vessel() -> Fleet {
 
 #[test]
 fn the_ring_decides_an_event_that_follows_a_flood_and_its_replay_on_a_vessel_of_release_0_2() {
-    for (event_id, timeout_ms) in [(40_000, 2 * COPY_WAIT_MS), (2000, 13 * 60_000)] {
+    for (event_id, timeout_ms) in [
+        (700_000, 2 * COPY_WAIT_MS),
+        (40_000, 13 * 60_000),
+        (2000, 13 * 60_000),
+    ] {
         let (mut fleet, key) = (
             start_fleet_with_old_vessel(),
             build_key(SMALL_RULE, "target"),
@@ -403,7 +412,6 @@ fn a_replay_of_the_start_of_a_running_flood_of_release_0_2_is_no_second_source()
 }
 
 #[test]
-#[should_panic(expected = "a replay has raised an alert")]
 fn a_replay_of_a_later_part_of_a_running_flood_of_release_0_2_is_no_second_source() {
     replay_running_flood_of_old_vessel(50);
 }
@@ -414,7 +422,7 @@ fn a_vessel_of_release_0_2_is_taken_to_have_every_event_of_the_time_of_its_flood
     let keys = ["replayed", "later"].map(|user| build_key(SMALL_RULE, user));
     keys.iter()
         .for_each(|key| submit_flood(&mut fleet, 6, key, None));
-    check_unknown_flood(&mut fleet, &keys, 0);
+    check_unknown_flood(&mut fleet, &keys, 0, 700_000);
 }
 
 fn wipe_and_restart(fleet: &mut Fleet, host: HostIndex) {
@@ -442,7 +450,7 @@ fn a_node_that_has_lost_its_withheld_events_and_their_filters_is_taken_to_have_h
             .for_each(|key| submit_flood(&mut fleet, origin, key, None));
         fleet.run_for(REPAIR_MS);
         wipe_and_restart(&mut fleet, origin);
-        check_unknown_flood(&mut fleet, &keys, other);
+        check_unknown_flood(&mut fleet, &keys, other, 40_000);
     }
 }
 

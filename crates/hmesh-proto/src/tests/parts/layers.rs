@@ -8,7 +8,7 @@ const MODULE_ORDER: &str = "timing timer address config placement log wire site:
     site::backpressure site::lag site::flood_backup control control::annotations fleet::route_check \
     fleet::uplink fleet::summaries fleet::ring fleet fleet::site_status detect::proof_server \
     detect::decider detect::reporter site::retention query::lookup query::diagnosis query::health \
-    query::host_search mesh";
+    query::announcements query::host_search mesh";
 
 /// Returns the rank of the longest listed module that contains `path`.
 fn find_rank(path: &str) -> Option<usize> {

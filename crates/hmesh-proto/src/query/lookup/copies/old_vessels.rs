@@ -6,9 +6,8 @@ use hmesh_identity::NodeId;
 
 use super::task::Task;
 
-/// An event that follows the node's newest published one by more than this is taken for none of its flood.
-const FLOOD_MARGIN_MS: i64 = 30_000;
-/// The node publishes its newest events every 10 minutes, even if its flood goes on.
+/// The node publishes its newest events every 10 minutes, even if its flood goes on. So an event that
+/// follows its newest published one by less may be a copy, and one that follows by more is none.
 const RELEASE_TIMEOUT_MS: i64 = 630_000;
 const MAX_WAITS: usize = 4096;
 
@@ -32,7 +31,7 @@ impl ReleaseWaits {
             .max()
             .unwrap_or(published_ms);
         let (margin_end_ms, key) = (
-            published_ms + FLOOD_MARGIN_MS,
+            published_ms + RELEASE_TIMEOUT_MS,
             (node, task.query.key.get_hash()),
         );
         if !(published_ms + 1..=margin_end_ms).contains(&asked_ms) {
