@@ -30,15 +30,6 @@ pub struct SiteConfig {
     pub seeds: Vec<Address>,
 }
 
-/// When a ring owner starts to fetch the facts of a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WatchStart {
-    /// When its summaries may meet the condition.
-    OnDemand,
-    /// When they may do so after one more event.
-    Early,
-}
-
 /// Settings of one node or console.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -61,11 +52,6 @@ pub struct MeshConfig {
     /// Whether this process has outputs. It then needs its site's alerts, and its peers' announcements.
     #[serde(skip)]
     pub has_outputs: bool,
-    /// Runs the ring on summaries beside the ring on facts, and checks that it would have found every
-    /// verdict. It decides nothing and only adds cost, so no configuration file can turn it on. The
-    /// simulator and the protocol's tests do. See journal/design/summaries.md.
-    #[serde(skip)]
-    pub summary_shadow: Option<WatchStart>,
 }
 
 impl Default for MeshConfig {
@@ -78,7 +64,6 @@ impl Default for MeshConfig {
             disk_budget_mib: None,
             uplink_signature_interval_ms: 8000,
             has_outputs: false,
-            summary_shadow: None,
         }
     }
 }

@@ -19,8 +19,8 @@
 //! | `site::retention` | expiry, floors and the disk budget |
 //! | `fleet`, `fleet::directory`, `fleet::site_status` | links to shore sites, and the subscriptions of mirrors and consoles; the known sites and their reports |
 //! | `fleet::route_check`, `fleet::uplink` | whether other sites answer; a vessel's gateway |
-//! | `fleet::summaries` | the ring on summaries, in shadow mode |
-//! | `fleet::ring` | owners, feeds and settlement |
+//! | `fleet::summaries` | feeds of summaries, and watches of single keys |
+//! | `fleet::ring` | which partitions a node owns, and which holders feed it |
 //! | `detect::replicas` | the index of each held site |
 //! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
 //! | `control` | operators' commands, and analysts' actions |
@@ -76,7 +76,6 @@ pub use control::{
     SignedPack, Unblocks, canonicalize_block_field, canonicalize_block_value, import_pack,
     import_revocations, parse_network, sign_control,
 };
-pub use fleet::summaries::ShadowReport;
 pub use hmesh_api::*;
 pub use hmesh_log::encoding;
 use hmesh_log::storage;

@@ -21,3 +21,9 @@ pub const COPY_WAIT_MS: i64 = 30_000;
 pub const RECENT_EVENT_MS: i64 = 10_000;
 /// Added to the retention period, so that nodes whose clocks differ agree on what is needed.
 pub const CLOCK_MARGIN_MS: i64 = DAY_MS;
+/// The wait of each of the next two deciders; several times a verdict's way through the site.
+pub const RANK_WAIT_MS: i64 = 300;
+/// The ring's extra wait when one site has all the evidence and normally decides by itself.
+pub const SINGLE_SITE_WAIT_MS: i64 = 600;
+/// After old evidence has arrived from one site, a ring owner waits this long for the others' verdicts.
+pub const VERDICT_TRANSIT_MS: i64 = 800;

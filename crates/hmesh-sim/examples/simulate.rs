@@ -4,7 +4,6 @@ use std::panic::catch_unwind;
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use hmesh_proto::{ShadowReport, WatchStart};
 use hmesh_sim::scenarios::{
     Feature, generate_churn, generate_extended, generate_fleet, generate_large, generate_loaded,
     generate_random, generate_vessel_outage,
@@ -32,15 +31,6 @@ enum ScenarioName {
     Fleet,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum ShadowMode {
-    Off,
-    /// Owners fetch a key's facts when its summaries may meet the condition
-    OnDemand,
-    /// Owners fetch them one event earlier
-    Early,
-}
-
 /// Simulates hmesh fleets under faults and checks their promises
 #[derive(Parser)]
 struct Arguments {
@@ -52,9 +42,6 @@ struct Arguments {
     /// The features to omit, comma-separated
     #[arg(long, value_enum, value_delimiter = ',')]
     without: Vec<Feature>,
-    /// How the ring on summaries runs beside the ring on facts
-    #[arg(long, value_enum, default_value_t = ShadowMode::Early)]
-    shadow: ShadowMode,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -155,11 +142,6 @@ fn shrink_scenario(scenario: &mut Scenario) {
 
 fn run_seed(arguments: &Arguments, seed: u64) -> Report {
     let mut scenario = arguments.generate_scenario(seed);
-    scenario.summary_shadow = match arguments.shadow {
-        ShadowMode::Off => None,
-        ShadowMode::OnDemand => Some(WatchStart::OnDemand),
-        ShadowMode::Early => Some(WatchStart::Early),
-    };
     if let Some(entity) = arguments.entity {
         scenario.retain_events(|event| event.entity == entity);
     }
@@ -199,27 +181,6 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Report {
     report
 }
 
-fn print_shadow_report(reports: &[Report]) {
-    let mut total = ShadowReport::default();
-    (reports.iter()).for_each(|report| total.merge(report.shadow.clone()));
-    let delays_ms = &mut total.delays_ms;
-    delays_ms.sort_unstable();
-    let Some(last) = delays_ms.len().checked_sub(1) else {
-        return;
-    };
-    let [median_ms, p90_ms, p99_ms] = [50, 90, 99].map(|percent| delays_ms[last * percent / 100]);
-    println!(
-        "Summaries: {} watches supplied {} of {} ring verdicts; later than the feeds by {median_ms} ms (median), \
-         {p90_ms} ms (p90), {p99_ms} ms (p99); {} kB of summaries, {} kB of watches, {} kB of fed facts",
-        total.watch_count,
-        total.confirmed_count,
-        total.verdict_count,
-        total.summary_bytes / 1000,
-        total.watch_bytes / 1000,
-        total.fed_bytes / 1000,
-    );
-}
-
 fn main() -> ExitCode {
     let mut arguments = Arguments::parse();
     (arguments.features).retain(|feature| !arguments.without.contains(feature));
@@ -239,7 +200,6 @@ fn main() -> ExitCode {
         "{failed_count} of {} seeds failed; {episode_count} episodes in {hours:.1} virtual hours",
         reports.len()
     );
-    print_shadow_report(&reports);
     let samples: Vec<_> = reports
         .into_iter()
         .flat_map(|report| report.latencies)

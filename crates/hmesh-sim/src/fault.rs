@@ -275,8 +275,7 @@ impl World<'_> {
         }
         if host.process.is_none() && !host.has_fault(|fault| matches!(fault, HostFault::Crash(..)))
         {
-            let mut config = (self.scenario.topology).build_config(index, host.retention_ms);
-            config.summary_shadow = self.scenario.summary_shadow;
+            let config = (self.scenario.topology).build_config(index, host.retention_ms);
             let reported = match index == self.scenario.topology.get_console() {
                 true => self.console_store.open_store().get_coverage(),
                 false => host.list_reported(&self.history),

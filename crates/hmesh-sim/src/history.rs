@@ -120,7 +120,6 @@ pub struct History {
     pub retirements: BTreeMap<HostIndex, i64>,
     /// For each invariant of `Mesh` that was broken, the first time and host.
     pub broken_invariants: BTreeMap<&'static str, (i64, HostIndex)>,
-    pub shadow: hmesh_proto::ShadowReport,
     pub end_ms: i64,
     /// A hash of every message and its arrival time.
     pub traffic_hash: u64,

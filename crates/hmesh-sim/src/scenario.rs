@@ -55,8 +55,6 @@ pub struct Scenario {
     pub omitted_rules: &'static [RuleKind],
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
-    /// When the owners start their watches in shadow mode. `None` turns that off.
-    pub summary_shadow: Option<hmesh_proto::WatchStart>,
     /// The optional parts that a generator has added.
     pub features: Vec<Feature>,
     /// The actions with their virtual times, in any order.
@@ -69,7 +67,6 @@ impl Scenario {
         topology.name_salt = seed;
         Scenario {
             seed,
-            summary_shadow: Some(hmesh_proto::WatchStart::Early),
             topology,
             store_options: StoreOptions::default(),
             omitted_rules: &[],

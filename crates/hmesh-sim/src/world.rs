@@ -494,7 +494,6 @@ impl<'a> World<'a> {
             mesh.handle_verdicts_committed();
         }
         process.step_count += 1;
-        (history.shadow).merge(mesh.take_shadow_report().unwrap_or_default());
         if let Err(invariant) = mesh.check_invariants(process.step_count % LOG_CHECK_STRIDE == 0) {
             (history.broken_invariants.entry(invariant)).or_insert((self.now_ms, index));
         }

@@ -145,7 +145,8 @@ impl Engine {
         self.load_page(key, times, None, limit, true)
     }
 
-    fn load_page(
+    /// Like [`load_facts_before`](Self::load_facts_before), with the facts' marks if `includes_marks`.
+    pub fn load_page(
         &mut self,
         key: &Key,
         times: Range<i64>,

@@ -35,7 +35,7 @@ pub enum ControlCommand {
         /// The retired node.
         node: NodeId,
     },
-    /// Stops dialling a site, counting it in the shore majority and awaiting it in settlements.
+    /// Stops dialling a site, and counting it in the shore majority.
     RetireSite {
         /// The retired site. Its mirrors keep serving its logs.
         site: SiteId,
@@ -51,7 +51,7 @@ pub enum ControlCommand {
         /// The key's site.
         site: SiteId,
         /// The nodes whose history stays valid: the owner, or nodes that it enrolled. Without the owner,
-        /// the key's other history is void, and settled evidence is evaluated again.
+        /// the key's other history is void, and all evidence is evaluated again.
         origins: Vec<NodeId>,
     },
     /// A node's answer to `RevokeKeepingHistory`. It is the only command that a node may sign.

@@ -112,7 +112,7 @@ pub fn update_revocations(records: &Records, trust: &mut Trust) {
     trust.revocations = coverages;
     let voided_keys: BTreeSet<_> = (revocations.iter())
         .filter(|revocation| {
-            // The settlements of release 0.1 record no hash, so its revocations do not count.
+            // The revocations of release 0.1 do not count.
             matches!(
                 &records[&revocation.log].command,
                 ControlCommand::RevokeKeepingHistory { node, origins, .. } if !origins.contains(node)

@@ -6,8 +6,7 @@ use hmesh_identity::SiteId;
 use super::exchange::finish_refill;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
-use crate::encoding::compute_hash;
-use crate::fleet::ring::FeedServer;
+use crate::fleet::summaries::SummaryServer;
 use crate::link::{get_site_keys, is_dialled};
 use crate::routing::{
     choose_link, find_mirrors, get_role_index, is_delegate, rank_holders, require_holder,
@@ -23,7 +22,7 @@ pub fn reconcile_replicas(
     context: &mut Context,
     replicas: &mut Replicas,
     replicator: &mut Replicator,
-    feed_server: &FeedServer,
+    feed_server: &SummaryServer,
 ) {
     let is_delegate = is_delegate(context);
     let sites = if is_delegate {
@@ -38,13 +37,10 @@ pub fn reconcile_replicas(
         } else {
             let is_first = is_delegate && get_role_index(context) == 0;
             replicas.mark_needed(site, context.clock_ms);
-            replicas.update_holder_state(context, site, context.membership.is_ready(), is_first);
-            let is_minority = context.membership.view.get_minority().is_some();
-            replicas.review_inventory(site, is_minority.into());
+            replicas.update_holder_state(site, context.membership.is_ready(), is_first);
             require_upload(context, replicator);
         }
     }
-    replicas.reload_stale_settlements(context);
 }
 
 /// Uploads the logs of a shore site that its mirrors may be unable to dial, or of a minority or a retired
@@ -67,9 +63,9 @@ fn require_upload(context: &mut Context, replicator: &mut Replicator) {
 }
 
 /// Whether a gateway, an owner or a console relies on this node for `site`.
-fn is_site_requested(replicator: &Replicator, feed_server: &FeedServer, site: SiteId) -> bool {
+fn is_site_requested(replicator: &Replicator, feed_server: &SummaryServer, site: SiteId) -> bool {
     let mut subscriptions = replicator.iter_outbound(get_site_keys(site));
-    feed_server.iter_feeds(get_site_keys(site)).next().is_some()
+    feed_server.iter_site_feeds(site).next().is_some()
         || subscriptions.any(|(key, outbound)| {
             !is_dialled(key.1) && !matches!(outbound.purpose, Purpose::Handoff | Purpose::Archive)
         })
@@ -88,7 +84,7 @@ fn reconcile_mirror(
     context: &mut Context,
     replicas: &mut Replicas,
     replicator: &mut Replicator,
-    feed_server: &FeedServer,
+    feed_server: &SummaryServer,
     site: SiteId,
 ) {
     let mirrors = find_mirrors(context, site);
@@ -137,12 +133,7 @@ fn reconcile_mirror(
             matches!(inbound.purpose, Purpose::Uplink | Purpose::Archive) || inbound.is_caught_up()
         });
     let is_first = rank == Some(0) && !is_source_live;
-    replicas.update_holder_state(context, site, is_synchronized, is_first);
-    let peers = replicator.find_inbound(site, Purpose::Mirror);
-    replicas.review_inventory(
-        site,
-        compute_hash(&Vec::from_iter(peers.iter().map(|peer| peer.0))),
-    );
+    replicas.update_holder_state(site, is_synchronized, is_first);
     if replicas.advance_handoff(site, is_handed_off, context.clock_ms) {
         let keys: Vec<_> = replicator
             .iter_inbound(get_site_keys(site))

@@ -10,7 +10,8 @@ use crate::context::{
 use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::directory::is_vessel_node;
-use crate::fleet::ring::{FeedServer, RingOwner};
+use crate::fleet::ring::RingOwner;
+use crate::fleet::summaries::SummaryServer;
 use crate::fleet::uplink::Gateway;
 use crate::link::{LOOPBACK, TRANSIT_MS, is_dialled};
 use crate::routing::is_dial_out;
@@ -117,7 +118,7 @@ pub fn send_site_status(
     context: &mut Context,
     replicas: &Replicas,
     replicator: &mut Replicator,
-    feed_server: &mut FeedServer,
+    feed_server: &mut SummaryServer,
 ) {
     for (&site, _) in replicas.iter_replicas() {
         let Some((site_status, time_ms)) = get_site_status(context, replicator, site) else {

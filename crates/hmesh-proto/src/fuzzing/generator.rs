@@ -34,7 +34,6 @@ impl<'a> Generator<'a> {
                 let endpoints = self.fleet.network.find_endpoints(self.sender, host);
                 if let Ok(endpoint) = self.input.choose(&endpoints) {
                     let payload = self.generate_payload();
-                    self.fleet.has_liar = true;
                     self.fleet.send_payload(*endpoint, payload);
                 }
             }
@@ -343,23 +342,6 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn generate_selector(&mut self) -> Selector {
-        let horizon_ms = if self.is_unusual() {
-            self.generate_time()
-        } else {
-            3_600_000
-        };
-        Selector {
-            partitions: self.generate_partitions(),
-            rules: vec![crate::wire::SelectedRule {
-                id: self.generate_key().rule,
-                derivation_id: RULES.rules()[0].derivation_id(),
-                horizon_ms,
-            }],
-            reach_ms: self.generate_time()..self.generate_time(),
-        }
-    }
-
     fn generate_sync_message(&mut self, priority: Priority) -> SyncMessage {
         use Purpose::*;
         match self.generate_value::<u8>() % 11 {
@@ -517,46 +499,11 @@ impl<'a> Generator<'a> {
         get_address(self.generate_number() as usize)
     }
 
-    fn generate_feed_request(&mut self, id: u64) -> FeedRequest {
-        match self.generate_value::<u8>() % 5 {
-            0 => FeedRequest::Subscribe(self.generate_selector()),
-            1 => FeedRequest::Unsubscribe,
-            2 => FeedRequest::Load {
-                id,
-                selector: self.generate_selector(),
-            },
-            3 => FeedRequest::Resume {
-                id,
-                covered: self.generate_coverage(),
-            },
-            _ => FeedRequest::Checkpoint {
-                id,
-                is_for_settlement: self.generate_value(),
-            },
-        }
-    }
-
-    fn generate_feed_reply(&mut self, id: u64, priority: Priority) -> FeedReply {
-        match self.generate_value::<u8>() % 4 {
-            0 => FeedReply::Loaded { id },
-            1 => FeedReply::Checkpoint(FeedCheckpoint {
-                id,
-                changed: self.generate_coverage(),
-                is_first: self.generate_value(),
-                is_complete: self.generate_value(),
-            }),
-            2 => FeedReply::Unsettled {
-                oldest_ms: self.generate_time(),
-            },
-            _ => FeedReply::Verdict(priority, self.generate_verdict().into()),
-        }
-    }
-
     fn generate_summary_message(&mut self, site: SiteId, id: u64, priority: Priority) -> Message {
         let (key, bytes) = (self.generate_key(), self.generate_value::<Vec<u8>>().into());
         let request = |request| Message::SummaryRequest(site, request);
         let reply = |reply| Message::SummaryReply(site, id, reply);
-        match self.generate_value::<u8>() % 10 {
+        match self.generate_value::<u8>() % 14 {
             0 => request(SummaryRequest::Subscribe {
                 feed: id,
                 partitions: self.generate_partitions(),
@@ -576,16 +523,30 @@ impl<'a> Generator<'a> {
             }
             3 => request(SummaryRequest::RequestPage { id }),
             4 => request(SummaryRequest::Unwatch { id }),
-            5 => request(SummaryRequest::RequestVerdict(hmesh_correlate::Episode {
-                key,
-                window: self.generate_time(),
-                timespan_ms: self.generate_time(),
-            })),
+            5 => {
+                let episode = hmesh_correlate::Episode {
+                    key,
+                    window: self.generate_time(),
+                    timespan_ms: self.generate_time(),
+                };
+                request(SummaryRequest::RequestVerdicts {
+                    id,
+                    episode,
+                    priority,
+                })
+            }
             6 => reply(SummaryReply::Records(priority, bytes)),
             7 => reply(SummaryReply::Decided(
                 self.generate_list(Self::generate_value),
             )),
             8 => reply(SummaryReply::Complete(self.generate_value())),
+            9 => reply(SummaryReply::Degraded(self.generate_value())),
+            10 => reply(SummaryReply::ReceivingBacklog),
+            11 => reply(SummaryReply::Verdict(
+                priority,
+                self.generate_verdict().into(),
+            )),
+            12 => reply(SummaryReply::VerdictsEnd(priority, self.generate_number())),
             _ => reply(SummaryReply::Facts {
                 priority,
                 facts: bytes,
@@ -760,8 +721,7 @@ impl<'a> Generator<'a> {
             5 => Message::MirrorSilent(self.generate_node()),
             6 => Message::Site(self.generate_site_message()),
             7..10 => Message::Sync(site, self.generate_sync_message(priority)),
-            10..12 => Message::FeedRequest(site, self.generate_feed_request(id)),
-            12..14 => Message::FeedReply(site, self.generate_feed_reply(id, priority)),
+            10..14 | 17 => self.generate_summary_message(site, id, priority),
             14 => Message::RequestProof {
                 id,
                 site,
@@ -777,20 +737,10 @@ impl<'a> Generator<'a> {
                 site,
                 verdict: self.generate_verdict().into(),
             },
-            17 => Message::RequestSettlement(
-                site,
-                SettlementRequest {
-                    rule_version: RULES.version(),
-                    needs_relay: true,
-                    id,
-                    proposed: self.generate_coverage(),
-                    oldest_ms: self.generate_time(),
-                },
-            ),
-            18 => Message::ConfirmSettlement {
+            18 => Message::ProofDelays {
                 id,
-                site,
-                partitions: self.generate_partitions(),
+                delays_seconds: self
+                    .generate_list(|this| (this.generate_position(), this.generate_value())),
             },
             19 if self.generate_value() => Message::RequestLookup {
                 request: RequestId(id),
@@ -824,7 +774,16 @@ impl<'a> Generator<'a> {
                 }
             }
             20 => Message::LookupAnswer(RequestId(id), None),
-            21..24 => return Payload::Facts(priority, self.generate_list(Self::generate_fact)),
+            21..24 => {
+                let (feed, page) = (id, None);
+                let header = FactsHeader {
+                    site,
+                    feed,
+                    priority,
+                    page,
+                };
+                return Payload::Facts(header, self.generate_list(Self::generate_fact));
+            }
             _ => {
                 let logs = self.generate_list(Self::generate_log).into_iter();
                 return Payload::Pieces(

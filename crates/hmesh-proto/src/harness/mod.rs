@@ -15,8 +15,8 @@ use hmesh_correlate::{Contribution, Key, Observation};
 use hmesh_identity::{Credentials, Identity, Role};
 
 pub use self::fixtures::*;
+pub use self::network::{FactsHeader, Interface, Payload, get_address};
 use self::network::{Filter, Network};
-pub use self::network::{Interface, Payload, get_address};
 pub use self::storage::MemoryStorage;
 use crate::encoding::encode;
 use crate::fleet::directory::is_shore_node;
@@ -53,8 +53,6 @@ pub struct Fleet {
     pub console: HostIndex,
     pub network: Network,
     pub now: Now,
-    /// Whether a host may send false summaries or withhold them, so that shadow mode can miss a verdict.
-    pub has_liar: bool,
 }
 
 impl Fleet {
@@ -102,7 +100,6 @@ impl Fleet {
             console: hosts.len() - 1,
             hosts,
             network: Network::default(),
-            has_liar: false,
             now: Now {
                 monotonic_ms: 0,
                 unix_ms: START_MS,
@@ -121,7 +118,6 @@ impl Fleet {
 
     fn build_config(&self, host: HostIndex) -> MeshConfig {
         let mut config = MeshConfig {
-            summary_shadow: Some(crate::WatchStart::Early),
             ..MeshConfig::default()
         };
         for peer in 0..self.console {
@@ -218,10 +214,6 @@ impl Fleet {
                 }
                 Output::RulesChanged(_) | Output::Announcement { .. } => {}
             }
-        }
-        if !self.has_liar {
-            let violation = self.get_mesh(host).ring.find_shadow_violation();
-            assert_eq!(violation, None, "on host {host}");
         }
         if !self.hosts[host].is_disk_stalled {
             self.get_mesh(host).handle_verdicts_committed();

@@ -6,21 +6,32 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use hmesh_api::{ConnectionId, NetworkCommand, Now};
 use hmesh_correlate::Fact;
+use hmesh_identity::SiteId;
 
 use super::{Fleet, HostIndex};
 use crate::fleet::directory::is_vessel_node;
 use crate::link::UrgentFlow;
 use crate::log::Piece;
 use crate::mesh::Mesh;
-use crate::wire::{Decoder, Encoder, Message, Priority};
+use crate::wire::{Decoder, Encoder, Message, PageEnd, Priority, SummaryReply};
 
 /// A message with its batch decoded.
 #[derive(Clone, Debug)]
 pub enum Payload {
     Pieces(Priority, Vec<Piece>),
-    Facts(Priority, Vec<Fact>),
+    /// Not empty, unless a filter has made it so.
+    Facts(FactsHeader, Vec<Fact>),
     Message(Message),
     Bytes(Vec<u8>),
+}
+
+/// The other fields of a [`SummaryReply::Facts`] and of its message.
+#[derive(Clone, Copy, Debug)]
+pub struct FactsHeader {
+    pub site: SiteId,
+    pub feed: u64,
+    pub priority: Priority,
+    pub page: Option<(u64, PageEnd)>,
 }
 
 /// Alters what a host sends to the given recipient. Returns false to drop it.
@@ -66,6 +77,7 @@ pub type Endpoint = (HostIndex, ConnectionId);
 struct Route {
     remote: Endpoint,
     codecs: [(Decoder, Encoder); 2],
+    feed_codecs: BTreeMap<u64, [(Decoder, Encoder); 2]>,
     urgent_flow: UrgentFlow,
 }
 
@@ -88,10 +100,24 @@ impl Route {
                     std::iter::from_fn(|| decoder.take_piece(&mut input)).collect(),
                 )
             }
-            Message::Facts(priority, batch) => {
-                let (decoder, mut input) = (&mut self.codecs[priority as usize].0, &batch[..]);
-                Payload::Facts(
+            Message::SummaryReply(
+                site,
+                feed,
+                SummaryReply::Facts {
                     priority,
+                    facts,
+                    page,
+                },
+            ) if !facts.is_empty() => {
+                let decoder = &mut self.feed_codecs.entry(feed).or_default()[priority as usize].0;
+                let mut input = &facts[..];
+                Payload::Facts(
+                    FactsHeader {
+                        site,
+                        feed,
+                        priority,
+                        page,
+                    },
                     std::iter::from_fn(|| decoder.take_fact(&mut input)).collect(),
                 )
             }
@@ -109,12 +135,30 @@ impl Route {
                     .for_each(|piece| encoder.put_piece(piece, &mut batch));
                 Message::Pieces(priority, batch.into()).encode()
             }
-            Payload::Facts(priority, facts) => {
-                let encoder = &mut self.codecs[priority as usize].1;
+            Payload::Facts(
+                FactsHeader {
+                    site,
+                    feed,
+                    priority,
+                    page,
+                },
+                facts,
+            ) => {
+                let encoder = &mut self.feed_codecs.entry(feed).or_default()[priority as usize].1;
                 facts
                     .iter()
                     .for_each(|fact| encoder.put_fact(fact, &mut batch));
-                Message::Facts(priority, batch.into()).encode()
+                let facts = batch.into();
+                Message::SummaryReply(
+                    site,
+                    feed,
+                    SummaryReply::Facts {
+                        priority,
+                        facts,
+                        page,
+                    },
+                )
+                .encode()
             }
             Payload::Message(message) => message.encode(),
             Payload::Bytes(bytes) => bytes,
@@ -308,6 +352,7 @@ impl Fleet {
                 Route {
                     remote,
                     codecs,
+                    feed_codecs: BTreeMap::new(),
                     urgent_flow: UrgentFlow::default(),
                 },
             );

@@ -38,8 +38,6 @@ pub struct LogStore {
     pub unknown_entries: Coverage,
     /// The chunks that were cut back, until peers have been asked for them again.
     pub truncated_chunks: BTreeSet<ChunkId>,
-    /// An empty vector to reuse for the facts of one message.
-    pub fact_buffer: Vec<Fact>,
     /// New facts of one site that wait to be indexed together. Empty between messages.
     pub pending_facts: Vec<Fact>,
     /// This node and its site, while the site's core holds the replicas that durability relies on.
@@ -90,7 +88,6 @@ impl LogStore {
             discarded_entries: Vec::new(),
             unknown_entries: Coverage::default(),
             truncated_chunks: BTreeSet::new(),
-            fact_buffer: Vec::new(),
             pending_facts: Vec::new(),
             peripheral_node: None,
             signature_check_count: 0,

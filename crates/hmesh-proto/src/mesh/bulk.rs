@@ -18,7 +18,7 @@ use crate::wire::{Message, Priority};
 const SYNC_TOLERANCE_MS: i64 = 20;
 /// About 1,300 contributions.
 const SLICE_BYTES: usize = 16 << 10;
-/// A feed's facts are neither hashed, checked nor logged, so a slice takes this many times as many.
+/// A feed's records and facts are neither hashed, checked nor logged, so a slice takes this many times as many.
 const FEED_SLICE_FACTOR: usize = 6;
 
 /// With this much waiting for the disk, a backlog starts a sync after [`SYNC_DELAY_MS`].
@@ -180,7 +180,7 @@ impl Mesh {
         self.context.clock_ms < self.bulk.backoff.paused_until_ms
             && self.context.membership.is_ready()
             && !self.context.membership.is_in_core()
-            && self.feed_server.iter_feeds(..).next().is_none()
+            && !self.feed_server.has_feeds()
             && self.ring.get_owner().is_none()
     }
 
@@ -195,12 +195,11 @@ impl Mesh {
                     0 => self.receive_backlog(),
                     1 => self
                         .feed_server
-                        .run_feed_work(&mut self.context, &mut self.replicas),
+                        .run_feed_slice(&mut self.context, &mut self.replicas),
                     2 if is_copying => false,
                     2 => {
                         self.replicas.run_rebuild_work(&mut self.context)
-                            | (self.feed_server.summaries)
-                                .run_site_slice(&mut self.context, &self.replicas)
+                            | self.feed_server.run_site_slice(&mut self.context)
                     }
                     3 => self.origin.run_thinning_work(&mut self.context),
                     4 => self.retry_reads(),
@@ -278,7 +277,7 @@ impl Mesh {
         while total_bytes < SLICE_BYTES
             && let Some((connection, message, byte_count)) = self.context.links.take_deferred()
         {
-            let is_feed = matches!(message, Message::Facts(..));
+            let is_feed = matches!(message, Message::SummaryReply(..));
             total_bytes += byte_count / if is_feed { FEED_SLICE_FACTOR } else { 1 };
             self.route_message(connection, message);
             self.route_signals();

@@ -7,11 +7,12 @@ use hmesh_identity::Role;
 use super::Mesh;
 use crate::fleet::directory::is_shore_node;
 use crate::fleet::site_status::handle_site_status;
+use crate::fleet::summaries::Delivery;
 use crate::fleet::uplink::{handle_reached_sites, handle_silent_mirror};
 use crate::fleet::{
     handle_dialled, handle_hashes, handle_servers, handle_sites, handle_sites_request,
 };
-use crate::link::{Link, LinkKind, SubscriptionKey, get_site_keys, is_dialled};
+use crate::link::{Link, LinkKind, SubscriptionKey, is_dialled};
 use crate::log::{Coverage, Entries, PartialExpiry};
 use crate::site::backpressure::handle_held_request;
 use crate::site::lag::broadcast_lag;
@@ -21,7 +22,7 @@ use crate::site::tree::{
     broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
     handle_summary_request, request_members,
 };
-use crate::wire::{Decoder, FeedReply, Fragment, Message, Priority, SiteMessage, SyncMessage};
+use crate::wire::{Decoder, Fragment, Message, Priority, SiteMessage, SummaryReply, SyncMessage};
 
 /// With more than this waiting for the disk, peers' entries are refused.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
@@ -256,40 +257,20 @@ impl Mesh {
                 id,
                 proof,
             ),
-            Message::Facts(priority, batch) if is_shore_link => {
-                self.route_facts(connection, priority, &batch)
+            Message::ProofDelays { id, delays_seconds } => {
+                (self.decider).handle_proof_delays((id, connection), delays_seconds)
             }
-            Message::FeedRequest(site, request) if is_shore_link => {
-                self.feed_server.handle_feed_request(
+            Message::SummaryRequest(site, request) if is_shore_link => {
+                let key = (site, connection);
+                (self.feed_server).handle_request(
                     &mut self.context,
                     &mut self.replicas,
-                    (site, connection),
+                    key,
                     request,
                 )
             }
-            Message::FeedReply(site, FeedReply::Verdict(_, verdict))
-                if self.ring.get_feed_link(site) == Some(connection) =>
-            {
-                self.decider.handle_feed_verdict(
-                    &mut self.context,
-                    &mut self.replicas,
-                    &mut self.ring,
-                    (site, connection),
-                    verdict.into_vec(),
-                )
-            }
-            Message::FeedReply(site, reply) if is_shore_link => {
-                self.ring
-                    .handle_feed_reply(&mut self.context, connection, site, reply)
-            }
-            Message::SummaryRequest(site, request) if is_shore_link => {
-                let (server, key) = (&mut self.feed_server.summaries, (site, connection));
-                server.handle_request(&mut self.context, &mut self.replicas, key, request)
-            }
             Message::SummaryReply(site, feed, reply) if is_shore_link => {
-                if let Some(owner) = self.ring.get_summaries() {
-                    owner.handle_reply(&mut self.context, (site, connection), feed, reply)
-                }
+                self.route_summary_reply((site, connection), feed, reply)
             }
             Message::Notice { site, verdict } if is_shore_link => {
                 self.replicas
@@ -335,27 +316,6 @@ impl Mesh {
                 positions,
                 signature,
             ),
-            Message::RequestSettlement(site, request) if is_shore_link => {
-                self.proposer.handle_request(
-                    &mut self.context,
-                    &mut self.ring,
-                    (site, connection),
-                    request,
-                )
-            }
-            Message::ConfirmSettlement {
-                id,
-                site,
-                partitions,
-            } if is_shore_link => {
-                self.proposer.handle_confirmation(
-                    &mut self.context,
-                    &mut self.replicas,
-                    (site, connection),
-                    id,
-                    partitions,
-                );
-            }
             _ => self.context.reject_link(connection, "message_unauthorized"),
         }
     }
@@ -367,8 +327,8 @@ impl Mesh {
         includes_held: bool,
     ) {
         if (self.replicator).handle_partial_expiry(&mut self.context, key, expiry, includes_held) {
-            for (key, _) in self.feed_server.iter_feeds(get_site_keys(key.0)) {
-                send_partial_expiry(&mut self.context, *key, &Coverage::default());
+            for key in self.feed_server.iter_site_feeds(key.0) {
+                send_partial_expiry(&mut self.context, key, &Coverage::default());
             }
         }
     }
@@ -534,34 +494,20 @@ impl Mesh {
         self.index_pending_facts();
     }
 
-    fn route_facts(&mut self, connection: ConnectionId, priority: Priority, batch: &[u8]) {
-        let mut facts = std::mem::take(&mut self.context.logs.fact_buffer);
-        let is_scan = self.ring.handle_facts(
-            &mut self.context,
-            connection,
-            priority,
-            batch,
-            &mut facts,
-            self.decider.count_queued_candidates(),
-        );
-        for fact in facts.drain(..) {
-            let unix_ms = self.context.unix_ms;
-            match is_scan && self.ring.may_have_received(&fact) {
-                true => self.decider.record_possible_repeat(&fact, unix_ms),
-                false => self.decider.record_arrival(&fact, priority, unix_ms),
+    fn route_summary_reply(&mut self, key: SubscriptionKey, feed: u64, reply: SummaryReply) {
+        let (context, replicas, ring) = (&mut self.context, &mut self.replicas, &mut self.ring);
+        match (ring.get_summaries()).and_then(|owner| owner.handle_reply(context, key, feed, reply))
+        {
+            Some(Delivery::Facts { is_backlog: true }) => {
+                (self.decider).collect_backlog_candidates(context, replicas, ring)
             }
-        }
-        self.context.logs.fact_buffer = facts;
-        match priority {
-            Priority::Live => {
-                self.decider
-                    .collect_candidates(&self.context, &mut self.replicas, &mut self.ring)
+            Some(Delivery::Facts { .. }) => {
+                self.decider.collect_candidates(context, replicas, ring)
             }
-            Priority::Backlog => self.decider.collect_backlog_candidates(
-                &self.context,
-                &mut self.replicas,
-                &mut self.ring,
-            ),
+            Some(Delivery::Verdict(verdict)) => {
+                (self.decider).handle_feed_verdict(context, replicas, ring, key, verdict)
+            }
+            None => {}
         }
     }
 }

@@ -143,7 +143,7 @@ impl Mesh {
             .replicator
             .iter_outbound(..)
             .map(|(key, _)| key.1)
-            .chain(self.feed_server.iter_feeds(..).map(|(key, _)| key.1))
+            .chain(self.feed_server.iter_feeds().map(|key| key.1))
             .collect();
         self.context
             .links

@@ -4,7 +4,6 @@ use hmesh_identity::Role;
 
 use super::Mesh;
 use crate::fleet::directory::is_vessel_node;
-use crate::fleet::summaries::ShadowReport;
 use crate::log::{Coverage, Stream};
 
 /// The description of the first invariant that does not hold.
@@ -22,18 +21,12 @@ impl Mesh {
             self.context.logs.pending_facts.is_empty(),
             "every received fact is indexed",
         )?;
-        self.ring.find_shadow_violation().map_or(Ok(()), Err)?;
         self.check_view()?;
         self.check_subscriptions()?;
         if includes_logs {
             self.check_logs()?;
         }
         Ok(())
-    }
-
-    /// Returns what shadow mode has measured since the last call.
-    pub fn take_shadow_report(&mut self) -> Option<ShadowReport> {
-        Some(self.ring.get_summaries()?.take_report())
     }
 
     fn check_view(&self) -> InvariantResult {
@@ -55,7 +48,7 @@ impl Mesh {
         }
         let mut connections = (self.replicator.iter_inbound(..).map(|(key, _)| key.1))
             .chain(self.replicator.iter_outbound(..).map(|(key, _)| key.1))
-            .chain(self.feed_server.iter_feeds(..).map(|(key, _)| key.1));
+            .chain(self.feed_server.iter_feeds().map(|key| key.1));
         require_invariant(
             connections.all(|connection| self.context.links.get(connection).is_some()),
             "every subscription and feed has a link",

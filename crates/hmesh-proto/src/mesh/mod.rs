@@ -28,9 +28,10 @@ use crate::detect::replicas::Replicas;
 use crate::detect::reporter::{Reporter, get_revocation_marker, reports_site};
 use crate::fleet::congestion::Congestion;
 use crate::fleet::directory::is_vessel_node;
-use crate::fleet::ring::{FeedServer, Notifier, Proposer, RingOwner};
+use crate::fleet::ring::{Notifier, RingOwner};
 use crate::fleet::route_check::RouteCheck;
 use crate::fleet::site_status::{send_site_status, send_uplink_site_status};
+use crate::fleet::summaries::SummaryServer;
 use crate::fleet::uplink::{Gateway, ShoreContact, announce_reached_sites};
 use crate::fleet::{
     announce_changes, load_directory, reconcile_console, reconcile_replicas, reconcile_shore_links,
@@ -90,9 +91,8 @@ pub struct Mesh {
     pub(crate) gateway: Gateway,
     congestion: Congestion,
     pub(crate) shore_contact: ShoreContact,
-    pub(crate) feed_server: FeedServer,
+    pub(crate) feed_server: SummaryServer,
     pub(crate) ring: RingOwner,
-    pub(crate) proposer: Proposer,
     pub(crate) notifier: Notifier,
     pub(crate) proof_server: ProofServer,
     pub(crate) decider: Decider,
@@ -148,9 +148,8 @@ impl Mesh {
             route_check: RouteCheck::default(),
             gateway: Gateway::default(),
             shore_contact: ShoreContact::default(),
-            feed_server: FeedServer::default(),
+            feed_server: SummaryServer::default(),
             ring: RingOwner::default(),
-            proposer: Proposer::default(),
             notifier: Notifier::default(),
             proof_server: ProofServer::default(),
             congestion: Congestion::default(),
@@ -455,17 +454,11 @@ impl Mesh {
                 &self.feed_server,
             );
             self.ring.reconcile_owner(&mut self.context);
-            self.proposer
-                .reconcile_settlements(&mut self.context, &mut self.replicas);
             (self.notifier).reconcile_notices(&mut self.context, &self.replicas, &self.ring);
-            self.ring
-                .advance_confirmations(&mut self.context, |time_ms| {
-                    self.decider.find_undecided_partitions(time_ms)
-                });
             self.decider
                 .reconcile_audits(&mut self.context, &mut self.replicas, &mut self.ring);
             self.feed_server
-                .report_unsettled_times(&mut self.context, &self.replicas);
+                .reconcile_sites(&mut self.context, &self.replicas);
             send_site_status(
                 &mut self.context,
                 &self.replicas,
@@ -532,17 +525,13 @@ impl Mesh {
                 self.replicas.retract_discarded_facts(&mut self.context);
                 self.decider
                     .collect_candidates(&self.context, &mut self.replicas, &mut self.ring);
-                let undecided = self.decider.iter_candidates(Tier::Site, i64::MAX);
+                let undecided = self.decider.iter_candidates(Tier::Site);
                 let undecided = undecided.chain(self.decider.findings.iter_undecided());
                 self.replicas
                     .commit_indexes(&self.context, undecided.cloned().collect());
-                self.retention.expire_data(
-                    &mut self.context,
-                    &mut self.replicas,
-                    &self.replicator,
-                    &mut self.ring,
-                );
-                (self.feed_server.summaries).maintain_sites(&mut self.context, &self.replicas);
+                self.retention
+                    .expire_data(&mut self.context, &mut self.replicas, &self.replicator);
+                self.feed_server.maintain_sites(&mut self.context);
                 store_directory(&mut self.context);
             }
             Timer::Verification if self.context.membership.is_in_core() => {
@@ -598,12 +587,11 @@ impl Mesh {
                         context,
                         replicas,
                         replicator,
-                        ring,
                         retention,
                         ..
                     } = self;
                     retention.reconcile_floor(context, replicas, replicator);
-                    retention.expire_data(context, replicas, replicator, ring);
+                    retention.expire_data(context, replicas, replicator);
                     // An index removes its files only after a commit.
                     self.handle_timer(Timer::Checkpoint);
                 }
@@ -616,7 +604,7 @@ impl Mesh {
         (self.replicator).send_urgent_uploads(&mut self.context, &mut self.replicas);
         let connections = self.context.links.take_due_flushes();
         let is_feed_scanning =
-            !connections.is_empty() && self.feed_server.is_scanning(self.context.clock_ms);
+            !connections.is_empty() && self.feed_server.is_sending_snapshot(self.context.clock_ms);
         for connection in connections {
             let has_sent_first = self.control.flush_upload(&mut self.context, connection);
             let has_sent_copies = self.context.links.send_urgent_copies(connection);
@@ -626,12 +614,9 @@ impl Mesh {
                     connection,
                     priority,
                     is_feed_scanning,
-                ) | self.feed_server.flush_feeds(
-                    &mut self.context,
-                    &mut self.replicas,
-                    connection,
-                    priority,
-                )
+                ) | self
+                    .feed_server
+                    .flush_feeds(&mut self.context.links, connection, priority)
             });
             if has_sent_first || has_sent_copies || has_sent.contains(&true) {
                 self.context.links.advance_pace(connection);

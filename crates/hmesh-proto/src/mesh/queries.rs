@@ -351,23 +351,23 @@ impl Mesh {
         let (counts, view) = (&self.context.counters, &self.context.membership.view);
         let storage = self.context.logs.storage.get_status();
         let get_age_seconds = |time_ms: Option<i64>| time_ms.map_or(0, |time_ms| self.context.unix_ms.saturating_sub(time_ms).max(0) as u64 / 1000);
-        let settlement_states = self.replicas.iter_replicas().filter_map(|(_, replica)| replica.settlement_state.as_ref());
-        let unsettled_ms = settlement_states.filter_map(|settlement_state| settlement_state.get_oldest_unsettled_ms()).min();
+        let watch_count = self.ring.get_owner().map_or(0, |owner| owner.summaries.get_watches().count_watches());
         let outage_entries = self.count_outage_entries().filter(|_| get_role_index(&self.context) == 0);
         let counters = build_metrics(&[
             ("contributions_submitted", "Contributions made from this node's events", counts.submitted_contributions),
             ("contributions_withheld", "Contributions that flood thinning kept on this node", counts.withheld_contributions),
             ("contributions_merged", "Contributions added from held logs", counts.merged_contributions),
             ("records_duplicate", "Received records that added nothing", counts.duplicate_records),
-            ("feed_live_facts", "Live contributions received as a ring owner", counts.feed_facts[0]),
-            ("feed_backlog_facts", "Old or flooded contributions received as a ring owner", counts.feed_facts[1]),
+            ("feed_live_facts", "Live contributions to watched keys received as a ring owner", counts.feed_facts[0]),
+            ("feed_backlog_facts", "Old or flooded contributions to watched keys received as a ring owner", counts.feed_facts[1]),
             ("signature_checks", "Chunk heads checked", self.context.logs.signature_check_count),
             ("signature_failures", "Chunk heads that proved false", self.context.logs.invalid_signature_count),
             ("evaluations", "Exact evaluations of candidate episodes", counts.evaluations),
             ("verdicts_decided", "Verdicts written by this node", counts.verdicts),
             ("findings_decided", "Findings written by this node", counts.findings),
             ("head_requests", "Proofs that had to wait for a signature from a vessel", counts.head_requests),
-            ("settlements", "Settlement rounds that this node completed", counts.settlements),
+            ("feed_records", "Summaries and their changes received as a ring owner", counts.feed_records),
+            ("watches_started", "Episodes whose facts this node has requested as a ring owner", counts.watches),
             ("grafts", "Repairs of the broadcast through a lazy peer", counts.grafts),
             ("link_failures", "Connections and dials that failed", counts.link_failures),
             ("suspicions", "Members that this node found silent", self.context.membership.suspicion_count),
@@ -386,7 +386,7 @@ impl Mesh {
             ("owned_partitions", "Ring partitions that this node owns", self.count_owned_partitions() as u64),
             ("uplink_backlog_entries", "Entries that wait for the satellite link", self.replicator.count_uplink_backlog().max(outage_entries.unwrap_or(0))),
             ("uplink_contact_age_seconds", "On a vessel, the time since the shore was last heard", get_age_seconds(self.shore_contact.get_contact_ms())),
-            ("unsettled_age_seconds", "Age of the oldest held evidence that the ring has not settled", get_age_seconds(unsettled_ms)),
+            ("watches", "Undecided episodes that this ring owner cannot rule out from the summaries", watch_count as u64),
             ("evidence_age_seconds", "How far back the stored evidence reaches", get_age_seconds(storage.oldest_evidence_ms)),
             ("storage_used_bytes", "Size of the data directory", storage.used_bytes + self.context.logs.history.external_bytes),
             ("storage_budget_bytes", "The disk budget", self.context.config.get_disk_budget_bytes()),

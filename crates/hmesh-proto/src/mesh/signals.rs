@@ -9,7 +9,6 @@ use crate::context::{REPLICA_SYNC_MS, ReportQueue, Signal};
 use crate::detect::decider::Tier;
 use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::fleet::restore_servers;
-use crate::fleet::ring::Proposer;
 use crate::fleet::uplink::report_silent_mirror;
 use crate::link::{Link, LinkKind, Urgency, is_dialled};
 use crate::log::{Appended, Coverage, LogId, Position, Stream};
@@ -71,7 +70,6 @@ impl Mesh {
         self.origin.restart_thinning(&mut self.context);
         self.copy_finder.handle_new_rules(&self.context);
         let rules = self.context.rules.clone();
-        self.proposer = Proposer::default();
         self.replicas.handle_new_rules(&mut self.context);
         self.feed_server.handle_new_rules(&self.context);
         self.ring.handle_new_rules(&mut self.context);
@@ -92,14 +90,13 @@ impl Mesh {
         self.decider.forget_proven_copies();
         self.decider.findings.forget_decisions();
         self.replicas.exclude_revoked_evidence(&self.context);
-        self.replicas.reload_settlements(&mut self.context);
+        self.feed_server.handle_revocation();
         // Listed alerts are reported again, to mark those of a revoked decider or source.
         if self.context.clock_ms > 0 {
             self.replicas.verdicts.forget_reports();
             self.queue_stored_reports(&Coverage::default(), ReportQueue::Revocation);
         }
         self.retention.reset_deliveries();
-        self.proposer = Proposer::default();
     }
 
     /// Applies and forwards a change to a log, made by this node or received from `source`.
@@ -141,8 +138,7 @@ impl Mesh {
             let mut facts = std::mem::take(&mut self.context.logs.pending_facts);
             let pending_count = facts.len();
             let is_postponed = priority == Priority::Backlog
-                && self.feed_server.iter_feeds(..).next().is_none()
-                && !self.feed_server.summaries.has_site(change.chunk.log.site)
+                && !self.feed_server.has_site(change.chunk.log.site)
                 && self.replicas.postpone_indexing(&mut self.context, change);
             if is_postponed {
                 self.tree.record_history(self.context.clock_ms);
@@ -159,11 +155,7 @@ impl Mesh {
                 && priority == Priority::Live
                 && (self.context.membership.is_in_core()
                     || is_vessel_node(&self.context.identity)
-                    || self.feed_server.iter_feeds(..).next().is_some());
-            let feed_priority = match stream {
-                Stream::Flood => Priority::Backlog,
-                _ => priority,
-            };
+                    || self.feed_server.has_feeds());
             let mut highest_urgency = Urgency::Routine;
             for fact in &facts[pending_count..] {
                 let urgency = match may_be_urgent {
@@ -172,18 +164,14 @@ impl Mesh {
                         .classify_fact(&self.context, fact, &mut class),
                     false => Urgency::Routine,
                 };
-                (self.feed_server).feed_fact(&mut self.context, fact, feed_priority, urgency);
                 highest_urgency = highest_urgency.max(urgency);
-                if self.context.is_own_site(change.chunk.log.site) {
-                    self.decider
-                        .record_arrival(fact, priority, self.context.unix_ms);
-                }
+                (self.replicas.late_arrivals).record_arrival(fact, priority, self.context.unix_ms);
             }
-            self.feed_server.summaries.feed_facts(
+            self.feed_server.feed_facts(
                 &mut self.context,
-                change.chunk.log.site,
+                change.chunk.log,
                 &facts[pending_count..],
-                feed_priority,
+                priority,
                 highest_urgency,
             );
             self.context.logs.pending_facts = facts;
@@ -206,10 +194,8 @@ impl Mesh {
                         .control
                         .handle_control_log(&mut self.context, position.log),
                     Stream::Annotation => self.context.schedule_sync(0),
-                    Stream::Settlement => {
-                        self.replicas
-                            .handle_settlement_entry(&mut self.context, position, &entry)
-                    }
+                    // The next expiry pass reads the receipts.
+                    Stream::Settlement => {}
                     _ => {
                         class.verdict =
                             self.replicator
@@ -273,9 +259,8 @@ impl Mesh {
             .filter(|_| position.log.stream == Stream::Verdict)
         {
             self.feed_server.feed_verdict(
-                &mut self.context,
-                site,
-                episode.key.get_partition(),
+                &mut self.context.links,
+                (site, episode.key.get_partition()),
                 entry,
                 priority,
             );

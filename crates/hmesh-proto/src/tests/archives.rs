@@ -68,10 +68,10 @@ fn a_full_shore_refuses_events_and_keeps_the_evidence_that_an_absent_vessel_need
     fleet.network.isolated = [vessel].into();
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_events(vessel, &key, 2..3);
-    wait_for_settlement(&mut fleet, 0);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, 10 * DAY_MS);
     fleet.submit_contributions(1, build_filler(fleet.now.unix_ms));
-    fleet.run_for(2 * SETTLEMENT_MS);
+    fleet.run_for(2 * SWEEP_MS);
     let refusal = SubmitError::DiskBudget {
         used_mib: 130,
         budget_mib: 140,
@@ -94,7 +94,7 @@ fn only_the_largest_five_keep_old_evidence_and_they_serve_it_to_a_late_vessel() 
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_contributions(3, build_filler(START_MS));
     fleet.submit_events(vessel, &key, 2..3);
-    wait_for_settlement(&mut fleet, 3);
+    fleet.run_for(SWEEP_MS);
     age_fleet(&mut fleet);
     let counts = Vec::from_iter((0..8).map(|host| count_evidence(&fleet, host)));
     assert_eq!(counts, [10, 8, 8, 138, 138, 138, 138, 138]);
@@ -113,18 +113,18 @@ fn only_the_largest_five_keep_old_evidence_and_they_serve_it_to_a_late_vessel() 
 }
 
 #[test]
-fn nothing_settles_while_all_archives_of_a_site_are_down() {
+fn an_old_episode_is_found_when_the_archives_of_its_site_return() {
     let mut fleet = start_fleet(&[("port", 11), ("vessel", 1)], |_| 1000);
     let (vessel, key) = (11, build_key(SMALL_RULE, "target"));
     fleet.network.isolated = [vessel].into();
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_events(vessel, &key, 2..3);
-    wait_for_settlement(&mut fleet, 0);
+    fleet.run_for(SWEEP_MS);
     age_fleet(&mut fleet);
     (0..5).for_each(|host| fleet.stop_host(host));
     fleet.run_for(REPAIR_MS);
     fleet.network.isolated.clear();
-    fleet.expect_no_alert(&key, 2 * SETTLEMENT_MS);
+    fleet.expect_no_alert(&key, 2 * SWEEP_MS);
     (5..11).for_each(|host| fleet.restart_host(host));
     fleet.restart_host(3);
     fleet.expect_alert(&key, 30_000);
@@ -335,7 +335,7 @@ fn a_small_node_feeds_the_ring_no_copy_whose_original_it_has_deleted() {
     );
     fleet.submit_events(3, &copied, 0..2);
     fleet.submit_events(3, &attack, 0..2);
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     for count in [96, 30] {
         fleet.submit_contributions(0, build_filler(fleet.now.unix_ms)[..count].to_vec());
         fleet.run_for(5 * REPAIR_MS);
@@ -369,7 +369,7 @@ fn start_fleet_with_small_mirror() -> Fleet {
 
 /// Makes the mirror delete the evidence so far, and restarts the ring owners, which then lack it too.
 fn overfill_small_mirror(fleet: &mut Fleet) {
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     for count in [96, 30] {
         let filler = build_filler(fleet.now.unix_ms)[..count].to_vec();
         fleet.submit_contributions(VESSEL_HOSTS[1], filler);
@@ -453,7 +453,7 @@ fn behind_a_firewall_the_open_nodes_keep_the_history_unless_they_are_small() {
         fleet.network.isolated = [vessel].into();
         fleet.submit_events(0, &key, 0..2);
         fleet.submit_events(vessel, &key, 2..3);
-        fleet.run_for(SETTLEMENT_MS);
+        fleet.run_for(SWEEP_MS);
         fleet.submit_contributions(1, build_filler(fleet.now.unix_ms)[..96].to_vec());
         fleet.run_for(5 * REPAIR_MS);
         fleet.submit_contributions(1, build_filler(fleet.now.unix_ms)[..30].to_vec());
@@ -639,7 +639,7 @@ fn a_shore_that_exceeds_every_budget_decides_the_refused_evidence_once_it_has_ro
         (0..vessel).for_each(|host| fleet.get_mesh(host).set_external_bytes(1000 << 20));
         fleet.run_for(TIMELY_MS);
         fleet.submit_events(vessel, &key, 2..3);
-        fleet.expect_no_alert(&key, 2 * SETTLEMENT_MS);
+        fleet.expect_no_alert(&key, 2 * SWEEP_MS);
         fleet.get_mesh(vessel - 1).set_external_bytes(0);
         fleet.expect_alert(&key, 30_000);
     }
@@ -1026,7 +1026,7 @@ fn a_split_vessel_whose_mirror_lacks_history_decides_after_its_heal() {
     let start_ms = fleet.now.unix_ms;
     submit_events_from(&mut fleet, 6, &key, start_ms, 0..2);
     submit_events_from(&mut fleet, 7, &key, start_ms, 2..3);
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     fleet.network.cut_pair = None;
     fleet.expect_alert(&key, 30_000);
 }

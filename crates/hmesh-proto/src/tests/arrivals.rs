@@ -25,20 +25,10 @@ fn only_the_contributions_of_a_vessel_that_was_cut_off_are_late() {
 }
 
 #[test]
-fn a_contribution_that_a_resumed_feed_repeats_is_not_late() {
+fn a_contribution_that_a_new_feed_repeats_is_not_late() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
     let key = build_key(SMALL_RULE, "target");
     let first_id = (fleet.now.unix_ms - START_MS) as u32;
-    // Without a later checkpoint, a resumption repeats the next two events.
-    for host in [0, 1] {
-        fleet.add_filter(host, |_, payload| {
-            use crate::wire::FeedRequest::Checkpoint;
-            !matches!(
-                payload,
-                Payload::Message(Message::FeedRequest(_, Checkpoint { .. }))
-            )
-        });
-    }
     fleet.submit_events(0, &key, first_id..first_id + 1);
     fleet.submit_events(1, &key, first_id + 1..first_id + 2);
     fleet.run_for(120_000);
@@ -53,7 +43,7 @@ fn a_contribution_that_a_resumed_feed_repeats_is_not_late() {
     let evidence = &fleet.list_alerts(fleet.console, &key)[0].evidence;
     let delays: Vec<_> = evidence.iter().map(|item| item.late_by_seconds).collect();
     assert!(
-        matches!(delays[..], [None | Some(0), None | Some(0), Some(0)]),
+        matches!(delays[..], [Some(0), Some(0), Some(0)]),
         "{delays:?}"
     );
 }

@@ -394,7 +394,7 @@ fn a_slow_answer_is_awaited_after_the_timeout_of_the_backlog() {
     });
     let is_dropping = drop_lookup_answers(&mut fleet);
     submit_first_events(&mut fleet, &keys);
-    fleet.run_for(2 * TIMELY_MS);
+    fleet.run_for(TIMELY_MS);
     assert!(!is_asked.get());
     fleet.run_until(MAX_WAIT_MS, |_| is_asked.get());
     fleet.run_for(MAX_WAIT_MS - TIMELY_MS);

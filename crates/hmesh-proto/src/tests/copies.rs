@@ -38,7 +38,7 @@ fn feed_forged_copies(fleet: &mut Fleet, key: &Key, origin: NodeId, event_ids: R
     let contributions = build_contributions(key, event_ids);
     let facts: Vec<Fact> = contributions.into_iter().map(build_fact).collect();
     for owner in [1, 2] {
-        fleet.inject_payload(SERVER, owner, Payload::Facts(Priority::Live, facts.clone()));
+        fleet.inject_facts(SERVER, owner, facts.clone());
     }
     fleet.run_for(100);
 }
@@ -81,16 +81,13 @@ fn a_forged_flood_entry_hides_no_episode() {
     let source = Position { log, sequence: 0 }.into();
     for owner in [1, 2] {
         let contribution = contribution.clone();
-        fleet.inject_payload(
+        fleet.inject_facts(
             SERVER,
             owner,
-            Payload::Facts(
-                Priority::Live,
-                vec![Fact {
-                    contribution,
-                    source,
-                }],
-            ),
+            vec![Fact {
+                contribution,
+                source,
+            }],
         );
     }
     fleet.run_for(100);

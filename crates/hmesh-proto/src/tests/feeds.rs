@@ -63,23 +63,26 @@ fn facts_that_share_the_position_of_an_authentic_one_are_harmless() {
     assert_forged_facts_are_harmless(|fact, _| fact.contribution.time_ms += 1);
 }
 
-/// Makes the server add the events of `key` from the third up to `event_count` to its feeds.
+/// Makes the server add the events of `key` from the third up to `event_count` to its summaries and pages.
 fn feed_invented_facts(fleet: &mut Fleet, key: &Key, event_count: u32) {
     let invented = build_contributions(key, 2..event_count);
-    fleet.has_liar = true;
+    let build_facts = move |source: Source| {
+        Vec::from_iter(
+            (invented.iter().cloned().zip(1000..)).map(|(contribution, sequence)| Fact {
+                contribution,
+                source: Source { sequence, ..source },
+            }),
+        )
+    };
+    let log = build_log_id(&fleet.get_credentials(SERVER), Stream::Evidence, 1);
+    let facts = build_facts(Position { log, sequence: 0 }.into());
+    fleet.apply_input(SERVER, |mesh, _| {
+        let urgency = crate::link::Urgency::Immediate;
+        (mesh.feed_server).feed_facts(&mut mesh.context, log, &facts, Priority::Live, urgency)
+    });
     fleet.add_filter(SERVER, move |_, payload| {
         if let Payload::Facts(_, facts) = payload {
-            let source = facts[0].source;
-            facts.extend(
-                invented
-                    .iter()
-                    .cloned()
-                    .zip(1000..)
-                    .map(|(contribution, sequence)| Fact {
-                        contribution,
-                        source: Source { sequence, ..source },
-                    }),
-            );
+            facts.extend(build_facts(facts[0].source));
         }
         true
     });
@@ -164,10 +167,11 @@ fn a_valid_verdict_that_a_feed_server_signs_but_never_logs_cancels_nothing() {
     fleet.submit_events(2, &key, 2..3);
     let verdict =
         build_verdict(&key, fleet.prove_own_evidence(&[1, 2])).sign(&fleet.get_credentials(SERVER));
-    let reply = FeedReply::Verdict(Priority::Live, verdict.into());
-    let message = Message::FeedReply(fleet.get_identity(SERVER).site, reply);
+    let reply = SummaryReply::Verdict(Priority::Live, verdict.into());
     for owner in [1, 2] {
-        fleet.inject_payload(SERVER, owner, Payload::Message(message.clone()));
+        let (site, feed) = fleet.get_feed(SERVER, owner);
+        let message = Message::SummaryReply(site, feed, reply.clone());
+        fleet.inject_payload(SERVER, owner, Payload::Message(message));
     }
     fleet.expect_alert(&key, TIMELY_MS);
     assert_eq!(fleet.count_drops(1, "verdict_false"), 0);

@@ -27,8 +27,8 @@ fn read_entry(fleet: &mut Fleet, host: HostIndex, position: Position) -> Option<
     fleet.get_mesh(host).context.logs.read_entry(position)
 }
 
-/// Whether a settlement entry of the vessel, as `host` holds them, names `position`.
-fn is_settled(fleet: &mut Fleet, host: HostIndex, position: Position) -> bool {
+/// Whether a receipt of the vessel, as `host` holds them, names `position`.
+fn has_receipt(fleet: &mut Fleet, host: HostIndex, position: Position) -> bool {
     let logs = &mut fleet.get_mesh(host).context.logs;
     let mut stored = logs.select_held(position.log.site, |log| log.stream == Stream::Settlement);
     std::iter::from_fn(|| stored.pop_position()).any(|stored_position| {
@@ -39,7 +39,7 @@ fn is_settled(fleet: &mut Fleet, host: HostIndex, position: Position) -> bool {
 }
 
 #[test]
-fn an_entry_of_a_later_kind_is_relayed_and_stored_but_neither_counted_nor_settled() {
+fn an_entry_of_a_later_kind_is_relayed_and_stored_but_not_counted() {
     let mut fleet = start_fleet();
     let key = build_key(SMALL_RULE, "target");
     let encode_event =
@@ -48,7 +48,7 @@ fn an_entry_of_a_later_kind_is_relayed_and_stored_but_neither_counted_nor_settle
     later_entry[KIND_OFFSET] += 1;
     later_entry.extend(b"a new field");
     let later = append_entry(&mut fleet, Stream::Evidence, later_entry.clone());
-    let known = append_entry(&mut fleet, Stream::Evidence, encode_event(1));
+    append_entry(&mut fleet, Stream::Evidence, encode_event(1));
     fleet.submit_events(0, &key, 2..3);
     fleet.expect_no_alert(&key, TIMELY_MS);
     // The proof of this alert includes the chunk with the later entry.
@@ -56,13 +56,12 @@ fn an_entry_of_a_later_kind_is_relayed_and_stored_but_neither_counted_nor_settle
     fleet.expect_alert(&key, TIMELY_MS);
 
     restart_fleet_after(&mut fleet, 0);
-    fleet.run_for(3 * SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     for host in 0..fleet.console {
         assert_eq!(
             read_entry(&mut fleet, host, later),
             Some(later_entry.clone())
         );
-        assert!(is_settled(&mut fleet, host, known) && !is_settled(&mut fleet, host, later));
     }
 }
 
@@ -80,8 +79,8 @@ fn a_verdict_of_a_later_version_is_kept_and_neither_quarantined_nor_recorded_as_
     later_verdict.extend(b"a new field");
     let later = append_entry(&mut fleet, Stream::Verdict, later_verdict.clone());
 
-    fleet.run_for(HOUR_MS + SETTLEMENT_MS);
-    assert!(is_settled(&mut fleet, 2, known) && !is_settled(&mut fleet, 2, later));
+    fleet.run_for(HOUR_MS + SWEEP_MS);
+    assert!(has_receipt(&mut fleet, 2, known) && !has_receipt(&mut fleet, 2, later));
     // An upgrade is a restart, at which the console checks the stored verdict again.
     fleet.network.isolated = [console].into();
     fleet.restart_host(console);

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::log::{ChunkId, Coverage};
-use crate::wire::{FeedRequest, ProofQuery, Purpose, Selector, SiteMessage, SyncMessage};
+use crate::wire::{ProofQuery, Purpose, SiteMessage, SummaryRequest, SyncMessage};
 
 #[test]
 fn a_bad_message_is_counted_and_costs_only_its_connection() {
@@ -42,7 +42,7 @@ fn a_bad_message_is_counted_and_costs_only_its_connection() {
             "message_unauthorized",
         ),
         (
-            Message::FeedRequest(site, FeedRequest::Subscribe(Selector::default())).encode(),
+            Message::SummaryRequest(site, SummaryRequest::Unsubscribe).encode(),
             "message_unauthorized",
         ),
         (

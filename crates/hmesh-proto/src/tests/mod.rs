@@ -17,6 +17,7 @@ mod feeds;
 mod findings;
 mod flood_backup;
 mod flood_summaries;
+mod handoffs;
 mod keys;
 mod large_sites;
 mod later_release;
@@ -36,7 +37,6 @@ mod retention;
 mod revocation;
 mod rule_changes;
 mod scans;
-mod settlement;
 mod single_source;
 mod sites;
 mod slow_backlog;
@@ -60,7 +60,7 @@ use hmesh_identity::Credentials;
 
 use crate::harness::*;
 use crate::log::{Piece, Position, Proof, decode_observation};
-use crate::wire::{FeedReply, Message, Priority};
+use crate::wire::{Message, Priority, SummaryReply};
 use crate::{Alert, ControlCommand, ControlError, Entries, Stream, VerdictOutcome, sign_control};
 
 /// The deadline of P2.
@@ -69,8 +69,8 @@ const TIMELY_MS: i64 = 5000;
 const REPAIR_MS: i64 = 60_000;
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
-/// The longest interval between proposals, and one round.
-const SETTLEMENT_MS: i64 = 660_000;
+/// Time for every holder to save its summaries, and for every owner to sweep them.
+const SWEEP_MS: i64 = 660_000;
 
 fn restart_fleet_after(fleet: &mut Fleet, downtime_ms: i64) {
     (0..=fleet.console).for_each(|host| fleet.stop_host(host));
@@ -145,7 +145,7 @@ impl Fleet {
             !matches!(
                 payload,
                 Payload::Message(
-                    Message::FeedReply(_, FeedReply::Verdict(..)) | Message::Notice { .. }
+                    Message::SummaryReply(_, _, SummaryReply::Verdict(..)) | Message::Notice { .. }
                 )
             )
         });
@@ -162,6 +162,37 @@ impl Fleet {
         for endpoint in endpoints {
             self.send_payload(endpoint, payload.clone());
         }
+    }
+
+    /// Returns the site of `server`, and the id of the feed that `owner` has of it.
+    fn get_feed(&mut self, server: HostIndex, owner: HostIndex) -> (hmesh_identity::SiteId, u64) {
+        let site = self.get_identity(server).site;
+        (
+            site,
+            self.get_mesh(owner)
+                .ring
+                .get_summaries()
+                .unwrap()
+                .get_feed_id(site),
+        )
+    }
+
+    /// Sends `facts` to `owner` as new facts of the site of `server`.
+    #[track_caller]
+    fn inject_facts(
+        &mut self,
+        server: HostIndex,
+        owner: HostIndex,
+        facts: Vec<hmesh_correlate::Fact>,
+    ) {
+        let (site, feed) = self.get_feed(server, owner);
+        let header = FactsHeader {
+            site,
+            feed,
+            priority: Priority::Live,
+            page: None,
+        };
+        self.inject_payload(server, owner, Payload::Facts(header, facts));
     }
 
     #[track_caller]

@@ -16,6 +16,8 @@ fn a_vessel_lists_the_alerts_whose_notices_were_lost_with_its_mirrors() {
     let ports = ["port-a", "port-b", "port-c", "port-d", "port-e"].map(|name| (name, 1));
     let mut fleet = Fleet::start(&[&ports[..], &[("vessel", 1)]].concat());
     let vessel = ports.len();
+    // Until their handoffs end, all ports own every key, so a mirror decides each and needs no notice.
+    fleet.run_for(REPAIR_MS);
     for host in 0..vessel {
         fleet.add_filter(host, |_, payload| {
             !matches!(payload, Payload::Message(Message::Notice { .. }))

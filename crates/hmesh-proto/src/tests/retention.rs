@@ -1,10 +1,6 @@
-//! Settlement and expiry.
-
-use hmesh_identity::SiteId;
+//! Expiry, and old evidence at the ring.
 
 use super::*;
-use crate::log::{Settlement, SettlementKind};
-use crate::wire::FeedRequest;
 
 /// Returns 128 contributions to different keys, `age_ms` older than the start: two full chunks.
 pub(super) fn build_old_contributions(age_ms: i64) -> Vec<Contribution> {
@@ -34,79 +30,28 @@ pub(super) fn corroborate_clocks(fleet: &mut Fleet) {
     fleet.run_for(2 * REPAIR_MS);
 }
 
-/// Returns the number of evaluations in the settlement logs that `host` stores of `site`.
-pub(super) fn count_evaluations(fleet: &Fleet, host: HostIndex, site: SiteId) -> usize {
-    let content = fleet.hosts[host].storage.lock_content();
-    (content.chunks.values())
-        .filter(|record| (record.log.site, record.log.stream) == (site, Stream::Settlement))
-        .flat_map(|record| record.entries.iter().filter_map(Settlement::decode))
-        .filter(|settlement| matches!(settlement.kind, SettlementKind::Evaluation(_)))
-        .count()
-}
-
-/// Waits until `host` stores an evaluation of its site's evidence.
-#[track_caller]
-pub(super) fn wait_for_settlement(fleet: &mut Fleet, host: HostIndex) {
-    let site = fleet.get_identity(host).site;
-    fleet.run_until(SETTLEMENT_MS, |fleet| {
-        count_evaluations(fleet, host, site) > 0
-    });
-}
-
 #[test]
-fn a_settlement_shortens_the_load_of_the_next_owner() {
+fn a_new_owner_loads_no_fact_of_the_keys_below_their_threshold() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 2), ("vessel", 1)]);
-    let measure_load = |fleet: &mut Fleet| {
-        fleet.run_for(TIMELY_MS);
-        fleet.restart_host(0);
-        fleet.run_for(20_000);
-        fleet.get_mesh(0).context.counters.feed_facts[Priority::Backlog as usize]
-    };
     fleet.submit_contributions(3, build_old_contributions(10 * HOUR_MS));
-    assert!(measure_load(&mut fleet) >= 128);
-    wait_for_settlement(&mut fleet, 3);
-    assert_eq!(measure_load(&mut fleet), 0);
+    fleet.run_for(TIMELY_MS);
+    fleet.restart_host(0);
+    fleet.run_for(20_000);
+    let counters = &fleet.get_mesh(0).context.counters;
+    assert!(counters.feed_records >= 128);
+    assert_eq!(counters.feed_facts, [0; 2]);
 }
 
 #[test]
-fn a_late_event_completes_an_episode_with_evidence_settled_days_ago() {
+fn a_late_event_completes_an_episode_with_evidence_of_two_weeks_ago() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 2), ("vessel", 1)]);
     let key = build_key(SMALL_RULE, "target");
     fleet.submit_events(0, &key, 0..2);
-    wait_for_settlement(&mut fleet, 0);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, 14 * DAY_MS);
     assert_eq!(fleet.get_mesh(0).context.counters.feed_facts, [0; 2]);
     fleet.submit_events(3, &key, 2..3);
     fleet.expect_alert(&key, TIMELY_MS);
-}
-
-#[test]
-fn revoking_a_key_voids_its_false_settlement() {
-    let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
-    let (key, compromised) = (build_key(SMALL_RULE, "target"), 2);
-    fleet.submit_events(3, &key, 0..2);
-    wait_for_settlement(&mut fleet, 3);
-    fleet.run_for(TIMELY_MS);
-    restart_fleet_after(&mut fleet, DAY_MS);
-    let site = fleet.get_identity(0).site;
-    let piece = sign_events(&fleet.get_credentials(0), &key, 2..3);
-    let settled = [(piece.chunk.log, 0..1)].into_iter().collect();
-    fleet.apply_input(compromised, |mesh, _| {
-        let shore_sites = mesh.context.directory.list_shore_sites();
-        (mesh.replicas).append_evaluation(&mut mesh.context, site, &settled, START_MS, shore_sites)
-    });
-    fleet.run_for(TIMELY_MS);
-    fleet.inject_piece(compromised, 0, &piece);
-    fleet.expect_no_alert(&key, REPAIR_MS);
-
-    let identity = fleet.get_identity(compromised);
-    let command = ControlCommand::Revoke {
-        node: identity.node,
-        public_key: identity.public_key,
-        retained: Vec::new(),
-    };
-    fleet.submit_command(fleet.console, command).unwrap();
-    fleet.expect_alert(&key, 30_000);
 }
 
 #[test]
@@ -184,52 +129,28 @@ fn a_verdict_reaches_the_console_after_an_outage_longer_than_the_retention_perio
 }
 
 #[test]
-fn a_new_owner_loads_the_newest_timespan_first_and_then_finds_the_old_episodes() {
+fn a_new_owner_finds_an_episode_of_19_days_ago() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
     let key = build_key(SMALL_RULE, "target");
     fleet.network.isolated = [0].into();
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_events(1, &key, 2..3);
     restart_fleet_after(&mut fleet, 19 * DAY_MS);
-    let loads = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
-    let (recorded, site) = (loads.clone(), fleet.get_identity(1).site);
-    fleet.add_filter(0, move |_, payload| {
-        if let Payload::Message(Message::FeedRequest(id, FeedRequest::Load { selector, .. })) =
-            payload
-            && *id == site
-        {
-            recorded.borrow_mut().push(selector.reach_ms.clone());
-        }
-        true
-    });
     fleet.stop_host(1);
     fleet.network.isolated.clear();
     fleet.restart_host(1);
     fleet.restart_host(0);
     fleet.expect_alert(&key, 30_000);
-    fleet.run_for(TIMELY_MS);
-    let loads = loads.borrow();
-    assert!(loads[0].start > fleet.now.unix_ms - HOUR_MS, "{loads:?}");
-    assert!(
-        loads.len() > 3 && loads.last().unwrap().start <= START_MS,
-        "{loads:?}"
-    );
 }
 
 #[test]
-fn an_owner_drops_settled_history_and_loads_it_again_for_a_late_event() {
+fn an_owner_that_has_swept_its_summaries_finds_the_episode_of_a_late_event() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
     let key = build_key(SMALL_RULE, "target");
-    fleet.submit_events(0, &key, 0..2);
-    let count_facts = |fleet: &mut Fleet| {
-        let engine = fleet.get_mesh(0).ring.get_engine().unwrap();
-        engine.load_facts(&key, 0..START_MS + 9, 9).len()
-    };
-    fleet.run_for(TIMELY_MS);
-    assert_eq!(count_facts(&mut fleet), 2);
+    fleet.submit_events(0, &key, 0..1);
     fleet.run_for(4 * HOUR_MS);
-    assert_eq!(count_facts(&mut fleet), 0);
-    fleet.submit_events(1, &key, 2..3);
+    assert_eq!(fleet.get_mesh(0).context.counters.feed_facts, [0; 2]);
+    fleet.submit_events(1, &key, 1..3);
     fleet.expect_alert(&key, TIMELY_MS);
 }
 
@@ -253,12 +174,11 @@ fn a_fast_backlog_into_loaded_history_is_not_evaluated_key_by_key() {
     fleet.expect_alert(&build_key(SMALL_RULE, "0"), 30_000);
     fleet.run_for(TIMELY_MS);
     let evaluation_count = fleet.get_mesh(0).context.counters.evaluations;
-    // The first message has 2,048 facts, each of which makes two windows candidates.
-    assert!(evaluation_count < 5000, "{evaluation_count}");
+    assert!(evaluation_count < 100, "{evaluation_count}");
 }
 
 #[test]
-fn an_owner_loads_an_old_event_from_the_middle_of_a_long_unsettled_log() {
+fn an_owner_loads_an_old_event_from_the_middle_of_a_long_log() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
     let key = build_key(SMALL_RULE, "target");
     fleet.network.isolated = [0].into();

@@ -220,7 +220,7 @@ fn owners_reload_one_site_at_a_time_unless_history_is_voided() {
         let list_load_times = |fleet: &mut Fleet| {
             [0, 1, 2].map(|host| {
                 let owner = fleet.get_mesh(host).ring.get_owner().unwrap();
-                owner.get_acquired_ms(key.get_partition()).unwrap()
+                owner.iter_feed_links().map(|link| link.1).min().unwrap()
             })
         };
         let former_ms = list_load_times(&mut fleet).into_iter().max().unwrap();
@@ -476,14 +476,14 @@ fn an_episode_of_one_host_is_decided_again_without_a_voided_source() {
 }
 
 #[test]
-fn a_voided_owner_s_settled_episodes_are_decided_again() {
-    assert_settled_episodes_are_decided_again(|identity| build_revocation(identity, false));
+fn a_voided_owner_s_old_episodes_are_decided_again() {
+    assert_old_episodes_are_decided_again(|identity| build_revocation(identity, false));
 }
 
 #[test]
-fn settled_episodes_are_decided_again_if_a_revocation_keeps_only_other_nodes_history() {
+fn old_episodes_are_decided_again_if_a_revocation_keeps_only_other_nodes_history() {
     // `hmesh revoke` of a site authority has this form.
-    assert_settled_episodes_are_decided_again(|identity| ControlCommand::RevokeKeepingHistory {
+    assert_old_episodes_are_decided_again(|identity| ControlCommand::RevokeKeepingHistory {
         node: identity.node,
         public_key: identity.public_key,
         retained: Vec::new(),
@@ -492,7 +492,7 @@ fn settled_episodes_are_decided_again_if_a_revocation_keeps_only_other_nodes_his
     });
 }
 
-fn assert_settled_episodes_are_decided_again(build_command: fn(&Identity) -> ControlCommand) {
+fn assert_old_episodes_are_decided_again(build_command: fn(&Identity) -> ControlCommand) {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 3)]);
     let keys = Vec::from_iter((0..20).map(|index| build_key(SMALL_RULE, &format!("user-{index}"))));
     let console = fleet.console;
@@ -501,7 +501,7 @@ fn assert_settled_episodes_are_decided_again(build_command: fn(&Identity) -> Con
         fleet.submit_events(0, key, 0..2);
         fleet.submit_events(1, key, 2..3);
     }
-    fleet.run_for(2 * SETTLEMENT_MS);
+    fleet.run_for(2 * SWEEP_MS);
     (0..console).for_each(|host| fleet.stop_host(host));
     fleet.run_for(2 * DAY_MS);
     (0..console).for_each(|host| fleet.restart_host(host));
@@ -523,11 +523,6 @@ fn assert_settled_episodes_are_decided_again(build_command: fn(&Identity) -> Con
     fleet.run_until(REPAIR_MS, |fleet| {
         keys.iter()
             .all(|key| fleet.has_verified_alert(console, key))
-    });
-    // The evidence is settled again, so later owners need not load it.
-    fleet.run_until(3 * SETTLEMENT_MS, |fleet| {
-        let gauges = fleet.get_mesh(0).get_metrics().gauges;
-        (gauges.iter()).any(|gauge| gauge.name == "unsettled_age_seconds" && gauge.value == 0.0)
     });
 }
 

@@ -1,4 +1,4 @@
-//! Which sites exist, and which of them count for the shore majority and for settlement.
+//! Which sites exist, and which of them count for the shore majority.
 
 use hmesh_identity::{Authority, Role, SiteId};
 
@@ -69,15 +69,15 @@ fn an_episode_split_by_a_long_cut_between_shore_sites_is_found_after_the_heal() 
     fleet.network.isolated = [0].into();
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_events(1, &key, 2..3);
-    fleet.run_for(2 * SETTLEMENT_MS);
-    // The restart empties the owners' caches, so only unsettled evidence is evaluated again.
+    fleet.run_for(2 * SWEEP_MS);
+    // The restart empties the owners' caches.
     restart_fleet_after(&mut fleet, DAY_MS);
     fleet.network.isolated.clear();
     fleet.expect_alert(&key, 30_000);
 }
 
 #[test]
-fn retiring_a_destroyed_site_restores_the_majority_and_settlement_and_keeps_its_evidence() {
+fn retiring_a_destroyed_site_restores_the_majority_and_keeps_its_evidence() {
     let mut fleet = Fleet::start(&SITES[..2]);
     let key = build_key(SMALL_RULE, "target");
     fleet.submit_events(1, &key, 0..2);
@@ -85,8 +85,7 @@ fn retiring_a_destroyed_site_restores_the_majority_and_settlement_and_keeps_its_
     fleet.stop_host(1);
     fleet.run_for(30_000);
     fleet.submit_events(0, &key, 2..3);
-    fleet.expect_no_alert(&key, SETTLEMENT_MS);
-    assert_eq!(fleet.get_mesh(0).context.counters.settlements, 0);
+    fleet.expect_no_alert(&key, SWEEP_MS);
 
     let site = fleet.get_identity(1).site;
     fleet
@@ -95,8 +94,6 @@ fn retiring_a_destroyed_site_restores_the_majority_and_settlement_and_keeps_its_
     fleet.expect_alert(&key, TIMELY_MS);
     restart_fleet_after(&mut fleet, 0);
     fleet.stop_host(1);
-    fleet.run_until(SETTLEMENT_MS, |fleet| {
-        fleet.get_mesh(0).context.counters.settlements > 0
-    });
+    fleet.run_for(SWEEP_MS);
     assert_eq!(fleet.get_mesh(fleet.console).get_fleet().len(), 1);
 }

@@ -1,13 +1,12 @@
-//! The ring on summaries, in shadow mode. Every other scenario checks that it misses no verdict.
+//! Feeds of summaries, and watches.
 
 use std::sync::Arc;
 
 use hmesh_correlate::{Episode, SummaryPlan, get_day};
 
 use super::*;
-use crate::ShadowReport;
 use crate::fleet::summaries::HeldSummaries;
-use crate::wire::{PageEnd, SummaryReply};
+use crate::wire::PageEnd;
 
 const OWNER: HostIndex = 0;
 
@@ -34,16 +33,19 @@ impl Fleet {
             return Vec::new();
         };
         (0..sites.len())
-            .filter(|host| watch.sites.get(&sites[*host]) == Some(&Some(PageEnd::Complete)))
+            .filter(|host| {
+                watch
+                    .sites
+                    .get(&sites[*host])
+                    .is_some_and(|site| site.end == Some(PageEnd::Complete))
+            })
             .collect()
     }
 
-    fn take_shadow_reports(&mut self) -> ShadowReport {
-        let mut total = ShadowReport::default();
-        for host in 0..self.console {
-            total.merge(self.get_mesh(host).take_shadow_report().unwrap());
-        }
-        total
+    fn count_started_watches(&mut self) -> u64 {
+        (0..self.console)
+            .map(|host| self.get_mesh(host).context.counters.watches)
+            .sum()
     }
 }
 
@@ -52,8 +54,7 @@ fn a_watch_starts_before_the_threshold_extends_to_each_site_and_ends_with_the_ve
     let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
     fleet.submit_events(1, &key, 0..1);
     fleet.run_for(TIMELY_MS);
-    let report = fleet.take_shadow_reports();
-    assert!(report.summary_bytes > 0 && (report.watch_count, report.watch_bytes) == (0, 0));
+    assert_eq!(fleet.count_started_watches(), 0);
     fleet.submit_events(2, &key, 1..2);
     fleet.run_for(TIMELY_MS);
     assert_eq!(fleet.list_watched_hosts(&key), [1, 2]);
@@ -64,11 +65,6 @@ fn a_watch_starts_before_the_threshold_extends_to_each_site_and_ends_with_the_ve
     fleet.submit_events(1, &key, 2..3);
     fleet.expect_alert(&key, TIMELY_MS);
     fleet.run_for(TIMELY_MS);
-    let report = fleet.take_shadow_reports();
-    assert_eq!(
-        (report.confirmed_count, &report.delays_ms[..]),
-        (1, &[0][..])
-    );
     assert!(fleet.list_watched_hosts(&key).is_empty());
 }
 
@@ -89,8 +85,6 @@ fn a_new_link_replaces_the_records_of_its_site_and_repeats_its_watches() {
     fleet.submit_events(1, &watched, 2..4);
     fleet.submit_events(2, &watched, 4..5);
     fleet.expect_alert(&watched, TIMELY_MS);
-    fleet.run_for(TIMELY_MS);
-    assert_eq!(fleet.take_shadow_reports().confirmed_count, 1);
 }
 
 #[test]
@@ -98,24 +92,21 @@ fn a_witness_of_hundreds_of_facts_arrives_in_pages() {
     let (mut fleet, key) = (start_fleet(), build_key(HUGE_RULE, "target"));
     fleet.submit_events(1, &key, 0..450);
     fleet.run_for(REPAIR_MS);
-    assert_eq!(fleet.take_shadow_reports().watch_count, 0);
+    assert_eq!(fleet.count_started_watches(), 0);
     fleet.submit_events(2, &key, 450..900);
     fleet.expect_alert(&key, REPAIR_MS);
-    fleet.run_for(TIMELY_MS);
-    let report = fleet.take_shadow_reports();
-    assert!(report.verdict_count > 0 && report.confirmed_count == report.verdict_count);
 }
 
 #[test]
-fn a_new_owner_asks_for_a_settled_verdict_instead_of_its_facts() {
+fn a_new_owner_asks_for_an_old_verdict_instead_of_its_facts() {
     let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
     fleet.submit_events(1, &key, 0..2);
     fleet.submit_events(2, &key, 2..3);
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, DAY_MS);
     let owner = fleet.get_mesh(OWNER).ring.get_summaries().unwrap();
     assert!(owner.get_watches().is_decided(&get_episode(&key)));
-    assert_eq!(owner.take_report().watch_count, 0);
+    assert_eq!(fleet.get_mesh(OWNER).context.counters.watches, 0);
 }
 
 #[test]
@@ -127,6 +118,13 @@ fn a_false_claim_of_a_verdict_only_postpones_the_watch() {
             payload
         {
             *reply = SummaryReply::Decided(vec![prefix]);
+        } else if let Payload::Message(Message::SummaryReply(
+            _,
+            _,
+            SummaryReply::VerdictsEnd(_, id),
+        )) = payload
+        {
+            *id = u64::MAX;
         }
         true
     });
@@ -137,25 +135,6 @@ fn a_false_claim_of_a_verdict_only_postpones_the_watch() {
     assert!(fleet.list_watched_hosts(&key).is_empty());
     fleet.run_for(2000);
     assert_eq!(fleet.list_watched_hosts(&key), [1]);
-}
-
-#[test]
-#[should_panic = "each verdict of the ring is a watched candidate of the summaries"]
-fn shadow_mode_reports_a_verdict_whose_summaries_were_withheld() {
-    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
-    for host in 0..3 {
-        fleet.add_filter(host, |_, payload| {
-            // A dropped message would block the link, whose replacement excuses the check.
-            if let Payload::Message(Message::SummaryReply(_, feed, SummaryReply::Records(..))) =
-                payload
-            {
-                *feed ^= 1;
-            }
-            true
-        });
-        fleet.submit_events(host, &key, host as u32..host as u32 + 1);
-    }
-    fleet.run_for(REPAIR_MS);
 }
 
 /// Opens the saved summaries of the site of [`OWNER`] as a restart does. Returns the number of facts

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use hmesh_api::{Channel, Health, HostHash, Lookup, LookupAnswer, RequestId, SilentHosts};
-use hmesh_correlate::{Key, RuleId};
+use hmesh_correlate::Key;
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -80,14 +80,6 @@ pub struct SiteRecord {
     pub contacts: Vec<SocketAddr>,
 }
 
-/// A rule as a ring owner has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SelectedRule {
-    pub id: RuleId,
-    pub derivation_id: u32,
-    pub horizon_ms: i64,
-}
-
 /// The nodes that other sites should dial in the sender's site.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ServerList {
@@ -116,17 +108,6 @@ pub enum Reach {
     Site,
     /// Most of its site, and most shore sites.
     Shore,
-}
-
-/// The facts that a ring owner needs. A fact *reaches* its time plus its rule's horizon.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Selector {
-    /// Sorted.
-    pub partitions: Vec<u16>,
-    /// Sorted by id.
-    pub rules: Vec<SelectedRule>,
-    /// Selects the facts whose reach lies in this range.
-    pub reach_ms: Range<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -310,56 +291,6 @@ pub struct PublicationTimes {
     pub times_ms: BTreeMap<i64, i64>,
 }
 
-/// From a ring owner to a holder of a site's logs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum FeedRequest {
-    /// Starts the live feed or replaces its selector.
-    Subscribe(Selector),
-    Unsubscribe,
-    /// Asks for the stored facts that `selector` selects.
-    Load {
-        id: u64,
-        selector: Selector,
-    },
-    /// Asks for the facts of the live selector that lie outside `covered`.
-    Resume {
-        id: u64,
-        covered: Coverage,
-    },
-    Checkpoint {
-        id: u64,
-        /// Whether a settlement round waits for it. No other checkpoint is complete.
-        is_for_settlement: bool,
-    },
-}
-
-/// The positions whose selected facts a feed has delivered.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FeedCheckpoint {
-    pub id: u64,
-    /// The logs that changed since the feed's last checkpoint; all logs if `is_first`.
-    pub changed: Coverage,
-    pub is_first: bool,
-    /// Whether the server has caught up with the other holders of the site.
-    pub is_complete: bool,
-}
-
-/// From a holder to a ring owner.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum FeedReply {
-    /// All backlog facts of the `Load`, `Resume` or `Checkpoint` request `id` precede this.
-    Loaded {
-        id: u64,
-    },
-    /// All live facts that the checkpoint covers precede this.
-    Checkpoint(FeedCheckpoint),
-    /// The lowest time among the site's entries that the ring has not settled.
-    Unsettled {
-        oldest_ms: i64,
-    },
-    Verdict(Priority, ByteBuf),
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ProofQuery {
     Positions(Vec<Position>),
@@ -380,18 +311,6 @@ pub enum ProofQuery {
         end_source: Option<hmesh_correlate::Source>,
         limit: usize,
     },
-}
-
-/// A first holder's proposal to settle entries of its site.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SettlementRequest {
-    pub id: u64,
-    pub proposed: Coverage,
-    /// Whether the receiver passes this on to its site's delegates instead of confirming it.
-    pub needs_relay: bool,
-    pub oldest_ms: i64,
-    /// Only an owner with the same pack confirms.
-    pub rule_version: u64,
 }
 
 /// The sender's clock and retention period.
@@ -427,6 +346,10 @@ pub struct Fragment {
     pub bytes: ByteBuf,
 }
 
+/// Keeps the index of a variant that an earlier release sends. It decodes as [`Message::Unknown`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Removed {}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// Stands for a received message of a later release. Its bytes count for flow control.
@@ -441,8 +364,7 @@ pub enum Message {
     },
     /// Pieces, in the encoding of `Encoder`.
     Pieces(Priority, ByteBuf),
-    /// Feed facts, in the encoding of `Encoder`.
-    Facts(Priority, ByteBuf),
+    RemovedFacts(Removed),
     /// Hashes of the sender's control logs and of its set of sites.
     StateHashes {
         control: u64,
@@ -472,8 +394,8 @@ pub enum Message {
     Sync(SiteId, SyncMessage),
     /// Only releases up to 0.3.1 send it. Its fields are skipped, and it is ignored.
     Outline,
-    FeedRequest(SiteId, FeedRequest),
-    FeedReply(SiteId, FeedReply),
+    RemovedFeedRequest(Removed),
+    RemovedFeedReply(Removed),
     RequestProof {
         id: u64,
         site: SiteId,
@@ -489,12 +411,8 @@ pub enum Message {
         site: SiteId,
         verdict: ByteBuf,
     },
-    RequestSettlement(SiteId, SettlementRequest),
-    ConfirmSettlement {
-        id: u64,
-        site: SiteId,
-        partitions: Vec<u16>,
-    },
+    RemovedSettlementRequest(Removed),
+    RemovedSettlementConfirmation(Removed),
     /// From a console to a holder of `site`, which forwards it if `node` is another member.
     RequestLookup {
         request: RequestId,
@@ -541,6 +459,12 @@ pub enum Message {
     /// `Health` with its `block_ids`, if it has any.
     HealthAndBlocks(SiteId, Box<Health>, Vec<u32>),
     Announcement(Box<Announcement>),
+    /// Precedes the `Proof` with this `id` if some of its entries did not reach the holder on time: by
+    /// how many seconds each of those was late, if that is known.
+    ProofDelays {
+        id: u64,
+        delays_seconds: Vec<(Position, Option<u32>)>,
+    },
 }
 
 impl Message {
@@ -575,11 +499,9 @@ impl Message {
             Message::Control(ControlMessage::Fragment { id, .. }) => Some(id.get_priority()),
             Message::Control(ControlMessage::PublicationTimes(priority, _))
             | Message::Pieces(priority, _)
-            | Message::Facts(priority, _)
             | Message::Proof { priority, .. }
-            | Message::Sync(_, SyncMessage::CaughtUp { priority, .. })
-            | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
-            Message::FeedReply(_, FeedReply::Checkpoint(_))
+            | Message::Sync(_, SyncMessage::CaughtUp { priority, .. }) => Some(*priority),
+            Message::ProofDelays { .. }
             | Message::Urgent { is_copy: true, .. }
             | Message::Congestion(
                 CongestionMessage::RequestEcho | CongestionMessage::Echo { .. },
@@ -592,8 +514,7 @@ impl Message {
             {
                 Some(Priority::Backlog)
             }
-            Message::FeedReply(_, FeedReply::Loaded { .. })
-            | Message::Outline
+            Message::Outline
             | Message::Sync(_, SyncMessage::Restored | SyncMessage::RequestRefill { .. }) => {
                 Some(Priority::Backlog)
             }

@@ -1,4 +1,4 @@
-//! The messages of a summary feed, between a ring owner and a holder of one site.
+//! The messages of a feed, between a ring owner and a holder of one site.
 
 use std::ops::Range;
 
@@ -47,8 +47,12 @@ pub enum SummaryRequest {
     Unwatch {
         id: u64,
     },
-    /// Asks for a verdict that [`SummaryReply::Decided`] has claimed. A `FeedReply::Verdict` answers.
-    RequestVerdict(Episode),
+    /// Asks for the verdicts that [`SummaryReply::Decided`] has claimed, on behalf of the watch `id`.
+    RequestVerdicts {
+        id: u64,
+        episode: Episode,
+        priority: Priority,
+    },
 }
 
 /// What follows a page of a watch's stored facts.
@@ -79,12 +83,24 @@ pub enum SummaryReply {
         /// The watch, if these are a page of its stored facts.
         page: Option<(u64, PageEnd)>,
     },
+    /// A new or a requested verdict in the site's logs.
+    Verdict(Priority, ByteBuf),
+    /// Ends the answer to the [`SummaryRequest::RequestVerdicts`] with this id.
+    VerdictsEnd(Priority, u64),
+    /// Whether the holder itself lacks records or facts, so that another one may serve better.
+    Degraded(bool),
+    /// Repeated while the holder receives old evidence of the feed's partitions, which may include copies.
+    ReceivingBacklog,
 }
 
 impl SummaryReply {
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::Records(priority, _) | Self::Facts { priority, .. } => *priority,
+            Self::Records(priority, _)
+            | Self::Facts { priority, .. }
+            | Self::Verdict(priority, _)
+            | Self::VerdictsEnd(priority, _) => *priority,
+            Self::Degraded(_) | Self::ReceivingBacklog => Priority::Live,
             Self::Decided(_) | Self::Complete(_) => Priority::Backlog,
         }
     }

@@ -56,8 +56,6 @@ pub struct Report {
     pub latencies: Vec<LatencySample>,
     /// The hosts that had a slow processor, or stuttered.
     pub slow_hosts: Vec<HostIndex>,
-    /// What the ring on summaries did in shadow mode.
-    pub shadow: hmesh_proto::ShadowReport,
     /// The virtual duration.
     pub duration_ms: i64,
     /// A hash of every message and its arrival time.
@@ -278,7 +276,6 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
             .iter()
             .map(|(_, host, _)| *host)
             .collect(),
-        shadow: history.shadow.clone(),
         duration_ms: history.end_ms,
         traffic_hash: history.traffic_hash,
     }

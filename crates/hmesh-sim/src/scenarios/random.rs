@@ -17,7 +17,7 @@ pub fn generate_random(seed: u64, features: &[Feature]) -> Scenario {
     generate_scenario(seed, features, &SITE_SIZES, 1)
 }
 
-/// Returns up to 21 minutes of faults, so that they interleave with settlements and cache evictions.
+/// Returns up to 21 minutes of faults, so that they interleave with the saves and sweeps of summaries, and with cache evictions.
 pub fn generate_extended(seed: u64, features: &[Feature]) -> Scenario {
     generate_scenario(seed, features, &SITE_SIZES[..10], 8)
 }

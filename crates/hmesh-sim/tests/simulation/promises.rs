@@ -52,27 +52,10 @@ fn publish_new_rule(scenario: &mut Scenario, time_ms: i64) {
 }
 
 #[test]
-fn shadow_mode_confirms_nearly_every_verdict_of_the_ring() {
-    let reports = (0..10)
+fn random_faults_break_no_promise() {
+    let reports = (0..60)
         .into_par_iter()
         .map(|seed| run_without_violations(&generate_random(seed, &list_default_features())));
-    let mut shadow = hmesh_proto::ShadowReport::default();
-    for report in reports.collect::<Vec<_>>() {
-        shadow.merge(report.shadow);
-    }
-    // A fault may void a check, but not many.
-    assert!(shadow.verdict_count > 50 && shadow.confirmed_count * 100 > shadow.verdict_count * 97);
-}
-
-#[test]
-fn random_faults_break_no_promise() {
-    // The percentiles of P2 are those of a real node, which has no shadow mode.
-    let reports = (0..60).into_par_iter().map(|seed| {
-        run_without_violations(&Scenario {
-            summary_shadow: None,
-            ..generate_random(seed, &list_default_features())
-        })
-    });
     let samples: Vec<_> = reports.flat_map(|report| report.latencies).collect();
     let summaries = summarize_latencies(&samples);
     let usual_classes = summaries.range(..LatencyClass::Withheld);

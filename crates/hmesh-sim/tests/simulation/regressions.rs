@@ -39,9 +39,9 @@ fn an_alert_whose_pack_is_lost_is_listed_as_unverified() {
     assert_eq!(run_scenario(&scenario).violations, []);
 }
 
-/// An owner with a retention period of 60 s decides a window that ended over 2 minutes earlier.
+/// An owner with a retention period of 60 s has evidence of a window that ended over 2 minutes earlier.
 #[test]
-fn shadow_mode_expects_no_watch_of_an_expired_window() {
+fn an_owner_with_a_short_retention_period_breaks_no_promise() {
     let scenario = generate_random(5037, Feature::list_all());
     assert_eq!(run_scenario(&scenario).violations, []);
 }

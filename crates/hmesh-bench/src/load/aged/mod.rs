@@ -1,6 +1,6 @@
 //! A fleet that starts with 20 days on its disks, an absent vessel and an unreachable shore site.
 //!
-//! Nothing in its history is settled, so every new ring owner loads all of it.
+//! Every new ring owner loads the summaries of all of its history.
 
 mod history;
 mod writer;
@@ -18,10 +18,10 @@ use self::history::{History, LATE_ENTITIES};
 use super::{LoadOptions, RECONNECT_MS, Record, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A node is idle when it has received no fact for this long, and used less than [`MAX_IDLE_CPU_MS`].
+/// A node is idle when it has received no summary for this long, and used less than [`MAX_IDLE_CPU_MS`].
 const IDLE_INTERVAL: Duration = Duration::from_secs(8);
 const MAX_IDLE_CPU_MS: u64 = 1600;
-const LOADED_FACTS_METRIC: &str = "hmesh_feed_backlog_facts_total";
+const LOADED_RECORDS_METRIC: &str = "hmesh_feed_records_total";
 
 /// Returns the absent vessel, and the unreachable site if another shore site remains.
 fn find_absent_sites(layout: &Layout) -> (Option<usize>, Option<usize>) {
@@ -66,9 +66,9 @@ fn record_keepers(cluster: &Cluster, keepers: &mut [Vec<usize>]) -> anyhow::Resu
     Ok(())
 }
 
-/// Waits until `nodes` are idle. Returns the facts that they have loaded, and the time from first to last.
+/// Waits until `nodes` are idle. Returns the summaries that they have loaded, and the time from first to last.
 fn wait_for_loads(cluster: &Cluster, nodes: &[usize]) -> anyhow::Result<(f64, Duration)> {
-    let (mut first, mut last, mut fact_count) = (None, Instant::now(), 0.0);
+    let (mut first, mut last, mut record_count) = (None, Instant::now(), 0.0);
     let mut polled = Instant::now();
     let get_cpu_ms = |node| {
         let usage = cluster
@@ -80,11 +80,11 @@ fn wait_for_loads(cluster: &Cluster, nodes: &[usize]) -> anyhow::Result<(f64, Du
         let (start, start_cpu_ms) = (Instant::now(), map_parallel(nodes, get_cpu_ms));
         while start.elapsed() < IDLE_INTERVAL {
             let counts = map_parallel(nodes, |node| {
-                read_metric(cluster, node, LOADED_FACTS_METRIC)
+                read_metric(cluster, node, LOADED_RECORDS_METRIC)
             });
             let total_count = counts.into_iter().sum::<anyhow::Result<f64>>()?;
-            if total_count > fact_count {
-                (fact_count, last) = (total_count, Instant::now());
+            if total_count > record_count {
+                (record_count, last) = (total_count, Instant::now());
                 first.get_or_insert(polled);
             }
             polled = Instant::now();
@@ -92,7 +92,7 @@ fn wait_for_loads(cluster: &Cluster, nodes: &[usize]) -> anyhow::Result<(f64, Du
         }
         let is_idle = |(&node, start_ms)| get_cpu_ms(node) < start_ms + MAX_IDLE_CPU_MS;
         if last < start && nodes.iter().zip(start_cpu_ms).all(is_idle) {
-            return Ok((fact_count, last - first.unwrap_or(last)));
+            return Ok((record_count, last - first.unwrap_or(last)));
         }
     }
 }
@@ -141,9 +141,9 @@ pub fn age_cluster(cluster: &Cluster, options: &LoadOptions) -> anyhow::Result<(
 
     let start = Instant::now();
     cluster.start_all()?;
-    let (fact_count, _) = wait_for_loads(cluster, &Vec::from_iter(layout.get_nodes()))?;
+    let (record_count, _) = wait_for_loads(cluster, &Vec::from_iter(layout.get_nodes()))?;
     eprintln!(
-        "the indexes were built, and the owners loaded {fact_count} facts, in {:.1?}",
+        "the indexes were built, and the owners loaded {record_count} summaries, in {:.1?}",
         start.elapsed() - IDLE_INTERVAL
     );
     let count_partitions = |node: &&usize| {
@@ -155,12 +155,12 @@ pub fn age_cluster(cluster: &Cluster, options: &LoadOptions) -> anyhow::Result<(
         .context("no ring owner")?];
     cluster.kill(&owner)?;
     cluster.start_all()?;
-    let (fact_count, duration) = wait_for_loads(cluster, &owner)?;
+    let (record_count, duration) = wait_for_loads(cluster, &owner)?;
     let usage = cluster.require_process(owner[0])?.get_usage();
     eprintln!(
-        "the restarted owner {} loaded {fact_count} facts in {duration:.1?}: {:.0} facts/s; with their evaluation, {} ms of CPU",
+        "the restarted owner {} loaded {record_count} summaries in {duration:.1?}: {:.0} summaries/s; with their evaluation, {} ms of CPU",
         layout.members[owner[0]].name,
-        fact_count / duration.as_secs_f64(),
+        record_count / duration.as_secs_f64(),
         usage.map_or(0, |usage| usage.cpu_ms)
     );
     wait_for_loads(cluster, &Vec::from_iter(layout.get_nodes())).map(drop)

@@ -37,14 +37,13 @@ const STARTS_PER_PASS: usize = 32;
 const MAX_PROVEN_COPIES: usize = 1 << 15;
 
 struct Audit {
-    started_ms: i64,
     due_ms: i64,
     attempt_count: u32,
     /// The event time from which the copies have yet to be read.
     unread_ms: Option<i64>,
     /// When the engine first reported copies again. Reads in several slices may have missed those.
     changed_ms: Option<i64>,
-    /// The copies that were stored at `started_ms`, up to one request's worth for each site.
+    /// The copies that were stored at its start, up to one request's worth for each site.
     unproven: BTreeMap<SiteId, BTreeSet<Fact>>,
     requests: BTreeMap<(u64, ConnectionId), SiteId>,
 }
@@ -52,7 +51,6 @@ struct Audit {
 impl Audit {
     fn new(started_ms: i64) -> Self {
         Audit {
-            started_ms,
             due_ms: started_ms,
             attempt_count: 0,
             unread_ms: Some(i64::MIN),
@@ -70,11 +68,6 @@ pub struct Audits {
 }
 
 impl Audits {
-    /// Whether every audit that had started at `time_ms` has ended.
-    pub fn is_finished_until(&self, time_ms: i64) -> bool {
-        (self.running.values()).all(|audit| audit.started_ms > time_ms)
-    }
-
     /// Whether `copy` counts although its site has failed an audit. One that is newer than that audit
     /// needs a proof too: a server could otherwise replace its forgeries faster than they are audited.
     pub fn is_copy_proven(&self, context: &mut Context, episode: &Episode, copy: &Fact) -> bool {
@@ -208,7 +201,7 @@ impl Decider {
             }
             context.count_drop("copy_unproven");
             let sites = audit.unproven.into_keys().collect();
-            self.add_audited_candidate(context, episode.clone(), sites, audit.started_ms);
+            self.add_audited_candidate(context, episode.clone(), sites);
         }
         // Copies may have arrived during this audit, or have exceeded its requests.
         self.start_audit(context, ring, episode);

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use hmesh_api::RequestId;
-use hmesh_correlate::{Episode, EventId, Fact, RuleId, Source, Witness};
+use hmesh_correlate::{Episode, EventId, RuleId, Source, Witness};
 use hmesh_identity::SiteId;
 
-use super::arrivals::LateArrivals;
 use super::audit::Audits;
 use super::cancellation::SampleCheck;
 use super::findings::FindingQueue;
@@ -16,7 +15,6 @@ use super::rule_changes::PackRequests;
 use super::search::GapSearch;
 use super::waits::{WaitReason, WaitTimers};
 use crate::encoding::compute_hash;
-use crate::wire::Priority;
 
 /// The most candidates of one rule that hold a witness or a search, of about 10 KB each. Their proofs
 /// share a link's live window with the facts of all rules.
@@ -184,7 +182,6 @@ pub struct Decider {
     /// The earliest time of the next search of each episode whose last one read much and found nothing.
     pub(super) search_delays_ms: BTreeMap<CandidateKey, i64>,
     pub(super) mask_hash: u64,
-    pub(super) late_arrivals: LateArrivals,
     pub(super) audits: Audits,
     pub(super) pack_requests: PackRequests,
     pub findings: FindingQueue,
@@ -196,21 +193,6 @@ impl Decider {
         (next.map(|(due_ms, _)| *due_ms))
             .chain(self.findings.poll_timeout())
             .min()
-    }
-
-    pub fn record_arrival(&mut self, fact: &Fact, priority: Priority, unix_ms: i64) {
-        self.late_arrivals.record_arrival(fact, priority, unix_ms);
-    }
-
-    /// Returns the ring partitions whose candidates of `time_ms` are undecided, or `None` while an
-    /// audit of that time may yet add one.
-    pub fn find_undecided_partitions(&self, time_ms: i64) -> Option<BTreeSet<u16>> {
-        let episodes = self.iter_candidates(Tier::Ring, time_ms);
-        (self.audits.is_finished_until(time_ms)).then(|| {
-            episodes
-                .map(|episode| episode.key.get_partition())
-                .collect()
-        })
     }
 
     /// Like [`Self::count_candidates`], without the masked ones.
@@ -226,12 +208,8 @@ impl Decider {
         self.candidates.len()
     }
 
-    /// Iterates over the undecided candidates that existed at `time_ms`.
-    pub fn iter_candidates(&self, tier: Tier, time_ms: i64) -> impl Iterator<Item = &Episode> {
-        let candidates = self.candidates.iter();
-        candidates
-            .filter(move |(key, candidate)| key.0 == tier && candidate.created_ms <= time_ms)
-            .map(|(key, _)| &key.1)
+    pub fn iter_candidates(&self, tier: Tier) -> impl Iterator<Item = &Episode> {
+        (self.candidates.keys()).filter_map(move |key| (key.0 == tier).then_some(&key.1))
     }
 
     pub(super) fn take_candidate(&mut self, key: &CandidateKey) -> Option<Candidate> {

@@ -9,13 +9,12 @@ use super::prover::Proving;
 use super::search::classify_sources;
 use super::steps::{Next, Parts, schedule_state};
 use super::waits::{
-    COPY_RETRY_MS, COPY_SKEW_MS, RANK_WAIT_MS, Sources, WaitReason, compute_rank_wait_ms,
-    find_single_site,
+    COPY_RETRY_MS, COPY_SKEW_MS, Sources, WaitReason, compute_rank_wait_ms, find_single_site,
 };
 use crate::context::{Context, Signal};
 use crate::encoding::compute_hash;
 use crate::fleet::directory::is_vessel_node;
-use crate::timing::COPY_WAIT_MS;
+use crate::timing::{COPY_WAIT_MS, RANK_WAIT_MS};
 
 /// The wait for the answer of a link that has gone silent. The lookup notices it up to 250 ms late, which leaves half of an alert's 5 s.
 const COPY_TIMEOUT_MS: i64 = 2250;
@@ -100,7 +99,6 @@ impl Decider {
             let waiting = State::Waiting(WaitReason::UnansweredCopies);
             // That site decides itself.
             if *tier == Tier::Ring && find_single_site(&witness.facts).is_some() {
-                candidate.created_ms = clock_ms + COPY_WAIT_MS;
                 return schedule_state(waiting, clock_ms + COPY_WAIT_MS);
             }
             // The time that the request took counts as a part of the delay.

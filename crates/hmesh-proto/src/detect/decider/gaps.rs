@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hmesh_correlate::{EventId, Fact, Key, Rule};
+use hmesh_correlate::{Episode, EventId, Fact, Rule};
 use hmesh_identity::SiteId;
 
 use super::candidate::Tier;
@@ -34,7 +34,7 @@ const RECONNECTION_MS: i64 = 8000;
 pub enum GapCause {
     /// A backlog or a refill is announced or arriving.
     Backlog,
-    /// The ring's index is being loaded from a feed, or the site's from the logs.
+    /// The ring's index is being loaded by a watch, or the site's from the logs.
     Loading,
     /// All evidence names one host and is of one site, whose own index gets the copies first.
     FeedLag,
@@ -76,7 +76,6 @@ impl GapCause {
             Self::Backlog | Self::Loading | Self::FeedLag => GapEnd::Timeout,
             Self::Derivation => GapEnd::Filled { retry_ms: 300 },
             Self::Restore | Self::Refill => GapEnd::Filled { retry_ms: 2000 },
-            // Below the time that a settlement round gives its candidates.
             Self::Upload => GapEnd::Filled { retry_ms: 5000 },
             Self::SiteDecides | Self::Floor | Self::Expiry | Self::UnindexedCopies => GapEnd::Never,
         }
@@ -105,7 +104,7 @@ impl Gap {
 pub struct GapQuery<'a> {
     pub tier: Tier,
     pub rule: &'a Rule,
-    pub key: &'a Key,
+    pub episode: &'a Episode,
     /// The event times that the episode can use.
     pub times_ms: Range<i64>,
     /// The sites that are known to have evidence in `times_ms`.
@@ -221,7 +220,7 @@ impl Gaps {
             self.add_gap(GapCause::Loading, ALL_TIMES_MS, None);
         }
         if (replicas.get_replica(&site)).is_some_and(|replica| {
-            !(replica.derivation).is_derived(query.key.rule, query.times_ms.start)
+            !(replica.derivation).is_derived(query.episode.key.rule, query.times_ms.start)
         }) {
             self.add_gap(GapCause::Derivation, ALL_TIMES_MS, None);
         }
@@ -255,8 +254,11 @@ impl Gaps {
         ring: &RingOwner,
         query: &GapQuery<'_>,
     ) {
-        for times_ms in ring.list_loading_times(query.key, query.rule.horizon_ms()) {
-            self.add_gap(GapCause::Loading, times_ms, None);
+        let summaries = ring.get_owner().map(|owner| &owner.summaries);
+        if let Some(end_ms) =
+            summaries.and_then(|summaries| summaries.find_loading_end_ms(context, query.episode))
+        {
+            self.add_gap(GapCause::Loading, i64::MIN..end_ms, None);
         }
         let is_single_site = query.sites.len() == 1;
         for &site in &query.sites {
@@ -284,7 +286,10 @@ impl Gaps {
                 }
             }
             // The site decides the episodes of its own evidence, so the ring can wait for any time.
-            if is_single_site && !context.is_own_site(site) && is_uploading(context, ring, site) {
+            if is_single_site
+                && !context.is_own_site(site)
+                && is_uploading(context, ring, site, query.episode)
+            {
                 self.add_gap(GapCause::Upload, ALL_TIMES_MS, Some(site));
             }
         }
@@ -292,7 +297,7 @@ impl Gaps {
 }
 
 /// Whether the ring has yet to see the end of an upload of `site`. That stays so while it is cut off.
-fn is_uploading(context: &Context, ring: &RingOwner, site: SiteId) -> bool {
+fn is_uploading(context: &Context, ring: &RingOwner, site: SiteId, episode: &Episode) -> bool {
     let is_mirrored = context.directory.is_vessel(site) || is_served_by_mirrors(context, site);
     let Some((site_status, reported_ms)) = get_received_site_status(context, site) else {
         return is_mirrored;
@@ -300,10 +305,10 @@ fn is_uploading(context: &Context, ring: &RingOwner, site: SiteId) -> bool {
     // A lag is reported as one entry, and the request for copies covers it.
     site_status.backlog_entries > 1
         || context.directory.sites[&site].reconnected_ms > Some(reported_ms - RECONNECTION_MS)
-        || ring.is_feed_catching_up(
+        || ring.is_feed_relaying_backlog(
             context,
             site,
             context.clock_ms - reported_ms + UPLOAD_DRAIN_MS,
         )
-        || is_mirrored && ring.may_have_partial_feed(site)
+        || is_mirrored && !ring.check_summaries(|summaries| summaries.has_loaded(site, episode))
 }

@@ -18,7 +18,6 @@
 //!
 //! Each change of a candidate's state is logged at debug level, with the id that its alert will have.
 
-mod arrivals;
 mod audit;
 mod cancellation;
 mod candidate;
@@ -43,13 +42,14 @@ use self::candidate::{Candidate, CandidateKey, State};
 pub use self::candidate::{Decider, Tier};
 pub use self::mask::build_mask;
 use self::steps::Parts;
-use self::waits::{FEED_DELAY_MS, RANK_WAIT_MS, WaitReason};
+use self::waits::WaitReason;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::ring::RingOwner;
 use crate::site::replication::Replicator;
 use crate::site::tree::get_batch_delay_ms;
+use crate::timing::{RANK_WAIT_MS, VERDICT_TRANSIT_MS};
 
 /// A verdict takes four steps.
 const STEPS_PER_SLICE: usize = 64;
@@ -154,7 +154,7 @@ impl Decider {
                 context,
                 Tier::Ring,
                 episode,
-                FEED_DELAY_MS + context.links.slack_ms,
+                VERDICT_TRANSIT_MS + context.links.slack_ms,
             );
         }
     }
@@ -217,19 +217,16 @@ impl Decider {
         );
     }
 
-    /// Evaluates `episode` without the unproven copies from `suspect_sites`. For settlement, the
-    /// candidate is as old as the audit that began at `started_ms`.
+    /// Evaluates `episode` without the unproven copies from `suspect_sites`.
     fn add_audited_candidate(
         &mut self,
         context: &Context,
         episode: Episode,
         suspect_sites: BTreeSet<SiteId>,
-        started_ms: i64,
     ) {
         self.add_candidate(context, Tier::Ring, episode.clone());
         if let Some(candidate) = self.candidates.get_mut(&(Tier::Ring, episode)) {
             candidate.get_attempts().suspect_sites = suspect_sites;
-            candidate.created_ms = candidate.created_ms.min(started_ms);
         }
     }
 

@@ -63,6 +63,8 @@ pub struct Proving {
     pub turn_delay_ms: i64,
     /// The search for the entries that `witness` counts twice, while it is unfinished.
     pub surplus_search: Option<Box<SurplusSearch>>,
+    /// What the holders have reported of the entries that reached them late, or at an unknown time.
+    pub delays_seconds: BTreeMap<Position, Option<u32>>,
     unproven: BTreeSet<Fact>,
     /// The sites that have not answered, with the request sent to each.
     requests: BTreeMap<SiteId, Option<(u64, ConnectionId)>>,
@@ -89,6 +91,7 @@ impl Proving {
             rank_wait_ms: 0,
             turn_delay_ms: 0,
             surplus_search: None,
+            delays_seconds: BTreeMap::new(),
             deadline_ms: context.clock_ms + PROOF_TIMEOUT_MS,
             repeat_count: 0,
             revocations_hash: compute_hash(&context.logs.trust.revocations),
@@ -140,7 +143,7 @@ impl Proving {
                 self.requests.contains_key(&site)
                     && context.directory.is_vessel(site)
                     && context.unix_ms - fact.contribution.time_ms > RECENT_EVENT_MS
-                    && ring.is_feed_catching_up(context, site, RECENT_EVENT_MS)
+                    && ring.is_feed_relaying_backlog(context, site, RECENT_EVENT_MS)
             })
     }
 
@@ -282,6 +285,22 @@ impl Decider {
             due_ms = Some(proving.get_due_ms(clock_ms));
         }
         self.put_candidate(key, candidate, (state, due_ms));
+    }
+
+    pub fn handle_proof_delays(
+        &mut self,
+        request: (u64, ConnectionId),
+        mut delays_seconds: Vec<(Position, Option<u32>)>,
+    ) {
+        let candidate =
+            (self.requests.get(&request.0)).and_then(|key| self.candidates.get_mut(key));
+        if let Some(State::Proving(proving)) = candidate.map(|candidate| &mut candidate.state) {
+            delays_seconds.retain(|(position, _)| {
+                proving.requests.get(&position.log.site) == Some(&Some(request))
+                    && (proving.unproven.iter()).any(|fact| fact.source == (*position).into())
+            });
+            proving.delays_seconds.extend(delays_seconds);
+        }
     }
 
     pub fn handle_proof(

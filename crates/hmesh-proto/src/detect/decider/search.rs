@@ -78,7 +78,7 @@ pub(super) fn collect_gaps(
     let query = GapQuery {
         tier: *tier,
         rule,
-        key: &episode.key,
+        episode,
         times_ms,
         sites: facts.map(|fact| SiteId(fact.source.site)).collect(),
         may_be_flooded: sample.len() >= FLOOD_EVENT_COUNT,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use hmesh_correlate::{Rule, Timing, Witness};
+use hmesh_correlate::{Episode, Rule, Timing, Witness};
 use hmesh_identity::SiteId;
 
 use super::cancellation::{SampleCheck, poll_decided};
@@ -14,14 +14,14 @@ use super::repeats::{needs_surplus_entries, poll_surplus_exclusion};
 use super::rule_changes::PACK_POLL_MS;
 use super::search::{SearchResult, classify_sources, collect_gaps, continue_search, start_search};
 use super::waits::{
-    COPY_RETRY_MS, Decision, RANK_WAIT_MS, Sources, WaitReason, compute_rank_wait_ms,
+    COPY_RETRY_MS, Decision, Sources, WaitReason, compute_rank_wait_ms,
     compute_single_site_wait_ms, decide_or_wait, find_single_site,
 };
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::site::replication::{BACKOFF_DURATION_MS, Replicator};
-use crate::timing::{BACKLOG_PAUSE_MS, BATCH_INTERVAL_MS};
+use crate::timing::{BACKLOG_PAUSE_MS, BATCH_INTERVAL_MS, RANK_WAIT_MS};
 
 /// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
@@ -41,6 +41,21 @@ pub(super) type Next = Option<(State, Option<i64>)>;
 
 pub(super) fn schedule_state(state: State, due_ms: i64) -> Next {
     Some((state, Some(due_ms)))
+}
+
+fn is_watched(ring: &RingOwner, episode: &Episode) -> bool {
+    ring.check_summaries(|summaries| summaries.get_started_watch(episode).is_some())
+}
+
+/// Whether the ring must not decide from a part of its watch's stored facts. All of them may confirm
+/// a sampled verdict, and they show whether an episode from before its rule's last change alerts.
+fn must_load_watch(parts: &Parts<'_>, episode: &Episode, rule: &Rule, witness: &Witness) -> bool {
+    let verdicts = &parts.replicas.verdicts;
+    parts.ring.check_summaries(|summaries| {
+        (summaries.find_loading_end_ms(parts.context, episode)).is_some()
+    }) && (rule.definition().changed_ms > Some(witness.time_ms)
+        || !verdicts.find_logged(episode).is_empty()
+        || !verdicts.find_from_feeds(episode).is_empty())
 }
 
 /// Sends the missing proof requests of `proving`, and schedules its next step.
@@ -67,10 +82,6 @@ fn schedule_masked(parts: &Parts<'_>, candidate: &mut Candidate) -> Next {
     // A site without a feed is tried again when the feed returns.
     if sources.is_empty() && (sites.iter()).all(|site| ring.get_feed_link(*site).is_none()) {
         return Some((State::Masked, None));
-    }
-    // An entry that its holder has no head for is unsettled, and is evaluated when that arrives.
-    if sites.is_empty() && (sources.iter()).all(|source| ring.is_uncovered((*source).into())) {
-        candidate.created_ms = clock_ms;
     }
     let due_ms = clock_ms.max(attempts.attempted_ms + UNPROVEN_RETRY_MS);
     schedule_state(State::Waiting(WaitReason::ProofRetry), due_ms)
@@ -111,7 +122,7 @@ impl Decider {
         let clock_ms = context.clock_ms;
         let rule = (context.rules.get_rule(episode.key.rule))
             .filter(|rule| rule.timespan_ms() == episode.timespan_ms)
-            .filter(|_| *tier == Tier::Site || parts.ring.get_ring_rank(&episode.key).is_some())?
+            .filter(|_| *tier == Tier::Site || is_watched(parts.ring, episode))?
             .clone();
         // A node replaces the core only by joining it.
         if *tier == Tier::Site
@@ -228,10 +239,6 @@ impl Decider {
             }
             (_, None) if candidate.has_new_facts => schedule_state(State::Queued, clock_ms),
             (Decision::WaitUntil(due_ms, reason), _) => {
-                // This may last for days, so the candidate stays too young to hold up a settlement.
-                if reason == WaitReason::Gap(GapCause::Upload) {
-                    candidate.created_ms = clock_ms;
-                }
                 let due_ms = due_ms.max(self.delay_next_search(parts, key));
                 self.schedule_retry(key, reason, clock_ms, due_ms)
             }
@@ -273,16 +280,32 @@ impl Decider {
         let single_site = find_single_site(&witness.facts).filter(|_| *tier == Tier::Ring);
         let is_catching_up = |site: SiteId| {
             !context.is_own_site(site)
-                && (parts.ring).is_feed_catching_up(context, site, BACKLOG_PAUSE_MS)
+                && (parts.ring).is_feed_relaying_backlog(context, site, BACKLOG_PAUSE_MS)
         };
         if single_site.is_some_and(is_catching_up) {
             let due_ms = clock_ms + COPY_RETRY_MS;
             return self.schedule_retry(key, WaitReason::SiteFeed, clock_ms, due_ms);
         }
-        let wait_ms = compute_rank_wait_ms(context, parts.ring, *tier, episode)
+        if *tier == Tier::Ring
+            && must_load_watch(parts, episode, &rule, &witness)
+            && !candidate.get_timers().has_gap_timed_out(clock_ms)
+        {
+            candidate.get_attempts().timers.start_gap_wait(clock_ms);
+            let due_ms = clock_ms + COPY_RETRY_MS;
+            return self.schedule_retry(key, WaitReason::WatchLoading, clock_ms, due_ms);
+        }
+        let rank_wait_ms = compute_rank_wait_ms(context, parts.ring, *tier, episode);
+        let wait_ms = rank_wait_ms
             + single_site.map_or(0, |site| {
                 compute_single_site_wait_ms(context, site, &classify_sources(&rule, &witness))
             });
+        if *tier == Tier::Ring {
+            // The other deciders have had the evidence since its last change. Half of the wait by rank
+            // stays, because all ranks may await the same signature or gap.
+            let watch = (parts.ring.get_owner()?.summaries).get_started_watch(episode)?;
+            let served_ms = (clock_ms - watch.changed_ms).min(wait_ms - rank_wait_ms / 2);
+            candidate.served_wait_ms = candidate.served_wait_ms.max(served_ms);
+        }
         if let Some(due_ms) = self.find_storm_turn_ms(key, candidate, clock_ms, || wait_ms) {
             return schedule_state(State::Waiting(WaitReason::Storm), due_ms);
         }

@@ -10,20 +10,14 @@ use super::gaps::{GapCause, GapEnd};
 use crate::context::Context;
 use crate::fleet::ring::RingOwner;
 use crate::placement::REPLICA_COUNT;
-use crate::timing::{COPY_WAIT_MS, SATELLITE_ROUND_TRIP_MS};
+use crate::timing::{COPY_WAIT_MS, RANK_WAIT_MS, SATELLITE_ROUND_TRIP_MS, SINGLE_SITE_WAIT_MS};
 
-/// The wait of each of the next two deciders; several times a verdict's way through the site.
-pub(super) const RANK_WAIT_MS: i64 = 300;
 /// The wait of the last node of a site.
 const LAST_RANK_WAIT_MS: i64 = 2000;
-/// The ring's extra wait when one site has all the evidence and normally decides by itself.
-const SINGLE_SITE_WAIT_MS: i64 = 600;
 /// A host's copies of one event normally reach its collectors, and the decider, within this time.
 pub(super) const COPY_SKEW_MS: i64 = 1000;
 /// The interval at which a candidate that waits for copies is evaluated again.
 pub(super) const COPY_RETRY_MS: i64 = 300;
-/// The end of a backlog reaches the ring's index this much later than the logs.
-pub(super) const FEED_DELAY_MS: i64 = 800;
 
 /// Returns the site that acknowledged all of `facts`, if there is one.
 pub(super) fn find_single_site(facts: &[Fact]) -> Option<SiteId> {
@@ -83,6 +77,8 @@ pub(super) enum WaitReason {
     CopyInTransit,
     /// The site that has all evidence decides in time, and its feed is still catching up.
     SiteFeed,
+    /// The watch has yet to load facts that may confirm a sampled verdict, or that a former rule used.
+    WatchLoading,
     /// The core receives a backlog first.
     CoreBacklog,
     /// The rule has so many candidates that the higher ranks get more time.

@@ -68,7 +68,7 @@ impl Decider {
     pub(super) fn build_verdict(
         &self,
         context: &mut Context,
-        ring: &RingOwner,
+        replicas: &Replicas,
         (tier, episode): &CandidateKey,
         proving: &mut Proving,
     ) -> VerdictBody {
@@ -77,7 +77,6 @@ impl Decider {
         let proof = limit_proof_size(std::mem::take(&mut proving.proof), &mut context.logs.trust);
         let changed_ms =
             (rule.definition().changed_ms).filter(|time_ms| witness.time_ms < *time_ms);
-        let partition = episode.key.get_partition();
         VerdictBody {
             is_retroactive: select_signed_flag(context, proving.timing, changed_ms, &proof),
             is_finding: false,
@@ -90,7 +89,12 @@ impl Decider {
             oldest_ms: (facts.clone().map(|fact| fact.contribution.time_ms))
                 .fold(witness.time_ms, i64::min),
             sites: facts.map(|fact| SiteId(fact.source.site)).collect(),
-            delays_seconds: self.list_delays(context, ring, *tier, partition, &proof),
+            delays_seconds: (proof.iter_event_times())
+                .map(|event| match tier {
+                    Tier::Site => replicas.get_delay_seconds(context, event),
+                    Tier::Ring => *proving.delays_seconds.get(&event.0).unwrap_or(&Some(0)),
+                })
+                .collect(),
             proof,
         }
     }
@@ -103,7 +107,7 @@ impl Decider {
         key @ (tier, episode): &CandidateKey,
         mut proving: Proving,
     ) {
-        let body = self.build_verdict(context, ring, key, &mut proving);
+        let body = self.build_verdict(context, replicas, key, &mut proving);
         let Proving { rule, witness, .. } = proving;
         let sites = body.sites.clone();
         let verdict = body.sign(&context.credentials);
@@ -128,9 +132,6 @@ impl Decider {
                     },
                 );
             }
-        }
-        if let Some(summaries) = ring.get_summaries().filter(|_| *tier == Tier::Ring) {
-            summaries.expect_witness(context, (&rule, episode), &witness.facts);
         }
         context.counters.verdicts += 1;
         tracing::debug!(

@@ -63,7 +63,12 @@ impl DeferredProof {
     }
 }
 
-fn send_proof(context: &mut Context, connection: ConnectionId, id: u64, positions: &[Position]) {
+fn send_proof(
+    context: &mut Context,
+    replicas: &Replicas,
+    (connection, id): (ConnectionId, u64),
+    positions: &[Position],
+) {
     let priority = Priority::Live;
     let link = context.links.get(connection);
     if link.is_some_and(|link| !link.has_window_with_reserve(priority, MAX_QUEUED_PROOF_BYTES)) {
@@ -71,6 +76,14 @@ fn send_proof(context: &mut Context, connection: ConnectionId, id: u64, position
         return context.count_drop("proof_request_over_limit");
     }
     let proof = context.logs.build_proof(positions.iter().copied());
+    let delays_seconds = Vec::from_iter(
+        (proof.iter_event_times())
+            .map(|event| (event.0, replicas.get_delay_seconds(context, event)))
+            .filter(|(_, delay_seconds)| *delay_seconds != Some(0)),
+    );
+    if !delays_seconds.is_empty() {
+        (context.links).send(connection, Message::ProofDelays { id, delays_seconds });
+    }
     (context.links).send(
         connection,
         Message::Proof {
@@ -126,7 +139,7 @@ impl ProofServer {
                 let mut unsigned = positions.clone();
                 unsigned.retain(|position| context.logs.is_unsigned(*position));
                 if unsigned.is_empty() {
-                    return send_proof(context, connection, id, &positions);
+                    return send_proof(context, replicas, (connection, id), &positions);
                 } else if self.deferred_proofs.len() >= MAX_DEFERRED_PROOFS {
                     return context.count_drop("proof_request_over_limit");
                 }
@@ -210,7 +223,12 @@ impl ProofServer {
             if is_waiting {
                 request.repeat_head_request(context, replicas);
             } else {
-                send_proof(context, request.connection, request.id, &request.positions);
+                send_proof(
+                    context,
+                    replicas,
+                    (request.connection, request.id),
+                    &request.positions,
+                );
             }
             is_waiting
         });

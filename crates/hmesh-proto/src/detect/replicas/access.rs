@@ -11,7 +11,6 @@ use crate::wire::Priority;
 
 /// How long a former mirror keeps its index after its successors have everything.
 const HANDOFF_MS: i64 = 120_000;
-const SETTLEMENT_WAIT_MS: i64 = 10_000;
 
 impl Replicas {
     pub fn get_replica(&self, site: &SiteId) -> Option<&Replica> {
@@ -67,11 +66,9 @@ impl Replicas {
     /// copies before it is ready. Returns whether it does.
     pub fn postpone_indexing(&mut self, context: &mut Context, change: &Appended) -> bool {
         let (id, logs) = (change.chunk, &mut context.logs);
-        // A settlement state must see each new entry.
         if !context.membership.is_ready()
             && id.log.site == context.identity.site
             && let Some(replica) = self.sites.get_mut(&id.log.site)
-            && replica.settlement_state.is_none()
             && logs.read_chunk(id, |chunk| chunk.times.newest_ms)
                 < context.unix_ms - MIN_DEFERRED_AGE_MS
         {
@@ -92,15 +89,12 @@ impl Replicas {
     /// Sets [`Replica::is_synchronized`] and [`Replica::is_first_holder`].
     pub fn update_holder_state(
         &mut self,
-        context: &Context,
         site: SiteId,
         is_synchronized: bool,
         is_first_holder: bool,
     ) {
         if let Some(replica) = self.sites.get_mut(&site) {
             (replica.is_synchronized, replica.is_first_holder) = (is_synchronized, is_first_holder);
-            let has_waited = context.clock_ms - replica.opened_ms > SETTLEMENT_WAIT_MS;
-            replica.has_settlements |= is_synchronized || has_waited && !context.is_own_site(site);
         }
     }
 

@@ -1,9 +1,8 @@
 //! The sites whose logs a node holds and indexes: its own, and those that it mirrors.
 
 mod access;
+mod arrivals;
 mod derivation;
-mod settlement_ledger;
-mod settlement_state;
 mod verdict_table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,8 +13,8 @@ use hmesh_identity::SiteId;
 use hmesh_verdict::trust::NodeKeys;
 use serde::{Deserialize, Serialize};
 
+use self::arrivals::LateArrivals;
 use self::derivation::{Derivation, IndexedRules, ReverseScan};
-use self::settlement_state::SettlementState;
 use self::verdict_table::VerdictTable;
 use crate::context::{Context, Signal};
 use crate::encoding::{decode_versioned, encode_versioned};
@@ -26,8 +25,6 @@ use crate::timing::{BACKLOG_PAUSE_MS, CLOCK_MARGIN_MS};
 
 /// A mirror that nobody has needed for this long only offers what it holds.
 const IDLE_MS: i64 = 3000;
-/// A first mirror dials no other, so it seems synchronized until they have dialled it.
-const DISCOVERY_MS: i64 = 30_000;
 /// An index whose checkpoint has an unknown version is rebuilt.
 const CHECKPOINT_VERSION: u8 = 6;
 /// A node without an index is ready when it has indexed the entries of this long, and derives the rest
@@ -55,18 +52,9 @@ pub struct Replica {
     /// Evaluates for the node's own site; only indexes for a mirrored one.
     engine: Engine,
     pub derivation: Derivation,
-    /// Created when a role first needs it.
-    pub settlement_state: Option<SettlementState>,
     /// Whether the node has what the site's other holders had when it connected to them.
     pub is_synchronized: bool,
-    /// Whether the node has been synchronized once, or has waited long enough for the settlement
-    /// logs, which precede the evidence in a backlog.
-    pub has_settlements: bool,
-    /// Whether the last inventory of this node still describes it.
-    has_inventory: bool,
-    /// Identifies the holders that this node follows.
-    peers_hash: u64,
-    /// Whether this node proposes the site's settlements.
+    /// Whether this node repeats the site's notices.
     pub is_first_holder: bool,
     /// When a backlog was last announced or added an entry.
     pub backlog_active_ms: i64,
@@ -130,11 +118,6 @@ impl Replica {
         self.derivation = Derivation::start(context, &self.engine, entries, indexed);
     }
 
-    /// Whether the other holders have had the time to find this one, if there are any.
-    pub fn is_established(&self, clock_ms: i64) -> bool {
-        clock_ms - self.opened_ms >= DISCOVERY_MS
-    }
-
     /// Makes the engine ignore the evidence of `site` in `revoked`. If that has changed, returns
     /// the positions that were not ignored before.
     fn exclude_revoked(&mut self, site: SiteId, revoked: &Coverage) -> Option<Coverage> {
@@ -168,6 +151,7 @@ impl Replica {
 pub struct Replicas {
     sites: BTreeMap<SiteId, Replica>,
     pub verdicts: VerdictTable,
+    pub late_arrivals: LateArrivals,
     /// The highest event time received from another origin since the start.
     newest_peer_event_ms: Option<i64>,
     /// The length of the decider's queue.
@@ -209,11 +193,7 @@ impl Replicas {
         let mut replica = Replica {
             engine,
             derivation: Derivation::default(),
-            settlement_state: None,
             is_synchronized: false,
-            has_settlements: false,
-            has_inventory: false,
-            peers_hash: 0,
             is_first_holder: false,
             opened_ms: context.clock_ms,
             backlog_active_ms: i64::MIN / 2,
@@ -354,7 +334,6 @@ impl Replicas {
             let indexed = replica.derivation.get_indexed_rules();
             replica.start_derivation(context, *site, &indexed);
         }
-        self.reload_settlements(context);
     }
 
     /// Indexes `facts`, which are new entries of `log` or, if that is a peer's, of its site's peers.
@@ -366,11 +345,6 @@ impl Replicas {
             self.newest_peer_event_ms = self.newest_peer_event_ms.max(newest_ms);
         }
         if let Some(replica) = self.sites.get_mut(&log.site) {
-            if let Some(settlement_state) = &mut replica.settlement_state {
-                for fact in facts {
-                    settlement_state.record_entry(fact.source.into(), fact.contribution.time_ms);
-                }
-            }
             replica.insert_facts(context, facts, self.queued_candidate_count);
         }
     }
@@ -389,7 +363,7 @@ impl Replicas {
     pub fn is_serving(&self, site: SiteId) -> bool {
         (self.sites.get(&site)).is_some_and(|replica| {
             replica.unindexed.unread.is_empty() && !replica.engine.is_damaged()
-        }) && self.verdicts.unlisted.iter_site(site).next().is_none()
+        }) && self.verdicts.is_listed(site)
             && !self.is_awaiting_reads
     }
 
@@ -417,16 +391,13 @@ impl Replicas {
         has_work
     }
 
-    /// Reads some stored chunks into an index or a settlement state. Returns whether there were any.
+    /// Reads some stored chunks into an index. Returns whether there were any.
     pub fn run_rebuild_work(&mut self, context: &mut Context) -> bool {
         // The node is not ready before its own site is indexed.
         let mut replicas: Vec<_> = self.sites.iter_mut().collect();
         replicas.sort_by_key(|(site, _)| **site != context.identity.site);
         let has_work = replicas.into_iter().any(|(_, replica)| {
             (replica.index_slice(context, self.queued_candidate_count)).is_some()
-                || (replica.settlement_state.as_mut()).is_some_and(|settlement_state| {
-                    settlement_state.measure_slice(&mut context.logs)
-                })
         });
         self.is_awaiting_reads = context.logs.is_awaiting_reads();
         has_work

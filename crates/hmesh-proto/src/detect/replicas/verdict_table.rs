@@ -1,7 +1,6 @@
 //! The verdicts that a node knows of, by episode.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 
 use hmesh_api::{ConnectionId, ReportPause};
 use hmesh_correlate::Episode;
@@ -12,7 +11,7 @@ use smallvec::SmallVec;
 use super::Replicas;
 use crate::context::{Context, ReportQueue};
 use crate::log::{Coverage, MAX_ENTRY_BYTES, Position, Stream};
-use crate::wire::{EpisodeKey, Message, Selector};
+use crate::wire::{EpisodeKey, Message};
 
 const MAX_REPORTED_HASHES: usize = 65_536;
 const MAX_FEED_VERDICTS: usize = 1024;
@@ -21,7 +20,6 @@ const LISTED_PER_SLICE: usize = 256;
 type EpisodeId = [u8; 16];
 
 struct Listing {
-    window_ms: Range<i64>,
     positions: SmallVec<[Position; 1]>,
     /// Whether all its verdicts are findings, whose headers name no real episode.
     is_finding: bool,
@@ -93,6 +91,11 @@ impl VerdictTable {
         &self.committed
     }
 
+    /// Whether the table has all stored verdicts of `site`.
+    pub fn is_listed(&self, site: SiteId) -> bool {
+        self.unlisted.iter_site(site).next().is_none()
+    }
+
     fn is_logged(&self, site: SiteId, episode: &EpisodeKey) -> bool {
         (self.logged.get(episode)).is_some_and(|listing| {
             (listing.positions.iter()).any(|position| position.log.site == site)
@@ -127,7 +130,6 @@ impl VerdictTable {
             .logged
             .entry((episode.key.get_partition(), episode.get_id()))
             .or_insert_with(|| Listing {
-                window_ms: episode.get_time_range(),
                 positions: SmallVec::new(),
                 is_finding,
             });
@@ -165,36 +167,8 @@ impl VerdictTable {
     pub fn iter_decided(&self, site: SiteId, partition: u16) -> impl Iterator<Item = &EpisodeId> {
         (self.logged)
             .range((partition, [0; 16])..=(partition, [u8::MAX; 16]))
-            .filter(move |(episode, _)| self.is_logged(site, episode))
+            .filter(move |(episode, listing)| !listing.is_finding && self.is_logged(site, episode))
             .map(|((_, id), _)| id)
-    }
-
-    /// Returns the verdicts of `site` for the episodes that the facts of `selector` can be part of.
-    pub fn select_positions(&self, site: SiteId, selector: &Selector) -> Vec<Position> {
-        let horizon_ms = selector
-            .rules
-            .iter()
-            .map(|rule| rule.horizon_ms)
-            .max()
-            .unwrap_or(0);
-        (selector.partitions.iter())
-            .flat_map(|partition| {
-                self.logged
-                    .range((*partition, [0; 16])..=(*partition, [u8::MAX; 16]))
-            })
-            .map(|(_, listing)| listing)
-            .filter(|listing| {
-                !listing.is_finding
-                    && listing.window_ms.start < selector.reach_ms.end
-                    && listing.window_ms.end.saturating_add(horizon_ms) > selector.reach_ms.start
-            })
-            .filter_map(|listing| {
-                listing.positions.iter().find(|position| {
-                    position.log.site == site && position.log.stream == Stream::Verdict
-                })
-            })
-            .copied()
-            .collect()
     }
 
     /// Visits every verdict, but only if one has been deleted.

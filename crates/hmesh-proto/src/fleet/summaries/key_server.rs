@@ -3,15 +3,16 @@
 //! A watch selects new facts from its first moment, and its pages read the index later. So a fact may
 //! be sent twice, but none is missed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hmesh_correlate::{Fact, Key, RuleSet, Source};
+use hmesh_correlate::{Episode, Fact, Key, RuleSet, Source};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
+use crate::log::LogStore;
 use crate::wire::{Encoder, KeySelector, PageEnd, Priority, SummaryReply};
 
 /// Most witnesses need no more of one site. Each further page is four times as long.
@@ -19,6 +20,21 @@ const FIRST_PAGE_FACTS: usize = 32;
 const MAX_PAGE_FACTS: usize = 2048;
 /// With more new facts waiting for the link, every watch starts again from the index.
 const MAX_QUEUED_FACTS: usize = 16_384;
+/// An owner ignores a verdict that the holder itself has signed, so a second one can save a decision.
+const MAX_SENT_VERDICTS: usize = 2;
+
+/// Whether this node has all evidence of its sites from `time_ms` on.
+fn has_complete_history(logs: &LogStore, time_ms: i64) -> bool {
+    logs.has_history_from(time_ms) && time_ms >= logs.get_retention_start_ms()
+}
+
+/// Whether `fact` names no host, and this node may have deleted its other copies. An owner would take
+/// it for a second source, so it is sent only when the watch starts again with the whole history.
+fn is_doubtful_copy(context: &Context, fact: &Fact) -> bool {
+    fact.contribution.provenance.get_host().is_none()
+        && context.is_own_site(SiteId(fact.source.site))
+        && (context.logs).has_deleted_copies_at(fact.contribution.time_ms)
+}
 
 struct ServedWatch {
     selector: KeySelector,
@@ -59,16 +75,19 @@ impl ServedWatch {
             }
         };
         let engine = replicas.get_engine(&site)?;
-        let facts =
-            engine.load_facts_before(key, times_ms.start..end_ms, end_source, self.page_length);
+        let mut facts = engine.load_page(
+            key,
+            times_ms.start..end_ms,
+            end_source,
+            self.page_length,
+            true,
+        );
         if engine.is_damaged() {
             return None;
         }
-        let has_history = context.logs.has_history_from(times_ms.start)
-            && times_ms.start >= context.logs.get_retention_start_ms();
         let end = match facts.len() < self.page_length {
             false => PageEnd::Unfinished,
-            true if has_history => PageEnd::Complete,
+            true if has_complete_history(&context.logs, times_ms.start) => PageEnd::Complete,
             true => PageEnd::Partial,
         };
         let cursor = (facts.last()).map(|fact| (fact.contribution.time_ms, fact.source));
@@ -80,6 +99,7 @@ impl ServedWatch {
         } else {
             MAX_PAGE_FACTS
         });
+        facts.retain(|fact| !is_doubtful_copy(context, fact));
         Some((facts, end))
     }
 }
@@ -95,11 +115,20 @@ pub struct KeyServer {
     /// New facts, by [`Priority`].
     queues: [Vec<Fact>; 2],
     encoders: [Encoder; 2],
+    /// The ids and episodes whose verdicts the owner has asked for, by [`Priority`].
+    requested_verdicts: [VecDeque<(u64, Episode)>; 2],
+    /// The earliest time from which this node had all evidence at the last review.
+    history_start_ms: Option<i64>,
 }
 
 impl KeyServer {
-    pub fn count_watches(&self) -> usize {
-        self.watches.len()
+    /// Returns the number of watches and of unanswered requests for verdicts.
+    pub fn count_requests(&self) -> usize {
+        self.watches.len() + (self.requested_verdicts.iter().map(VecDeque::len)).sum::<usize>()
+    }
+
+    pub fn request_verdicts(&mut self, id: u64, episode: Episode, priority: Priority) {
+        self.requested_verdicts[priority as usize].push_back((id, episode));
     }
 
     pub fn add_watch(&mut self, id: u64, selector: KeySelector) {
@@ -150,8 +179,27 @@ impl KeyServer {
         self.restart_watches(|watch| !watch.is_derived_by(rules));
     }
 
+    /// Sends all facts again, because a revocation may have changed which of them the index excludes.
+    pub fn handle_revocation(&mut self) {
+        self.restart_watches(|_| true);
+    }
+
+    /// Sends the facts of the watches again whose times this node has regained.
+    pub fn review_history(&mut self, logs: &LogStore) {
+        let start_ms = match logs.history.is_exhausted {
+            true => i64::MAX,
+            false => (logs.history.complete_ms).max(logs.get_retention_start_ms()),
+        };
+        let former_ms = self.history_start_ms.replace(start_ms).unwrap_or(start_ms);
+        if start_ms < former_ms {
+            self.restart_watches(|watch| {
+                watch.selector.times_ms.start < former_ms && start_ms < watch.selector.times_ms.end
+            });
+        }
+    }
+
     /// Queues a new `fact` if it is watched, and returns whether it is.
-    pub fn feed_fact(&mut self, rules: &RuleSet, fact: &Fact, priority: Priority) -> bool {
+    pub fn feed_fact(&mut self, context: &Context, fact: &Fact, priority: Priority) -> bool {
         let ids = self
             .ids_by_key
             .get(&fact.contribution.key)
@@ -159,8 +207,8 @@ impl KeyServer {
             .flatten();
         let is_watched = ids.map(|id| &self.watches[id]).any(|watch| {
             watch.selector.times_ms.contains(&fact.contribution.time_ms)
-                && watch.is_derived_by(rules)
-        });
+                && watch.is_derived_by(&context.rules)
+        }) && !is_doubtful_copy(context, fact);
         let queue = &mut self.queues[priority as usize];
         queue.extend(is_watched.then(|| fact.clone()));
         if queue.len() > MAX_QUEUED_FACTS {
@@ -193,8 +241,29 @@ impl KeyServer {
         (!facts.is_empty()).then(|| self.build_reply(priority, &facts, None))
     }
 
-    pub fn has_requested_pages(&self) -> bool {
+    /// Whether a page or verdicts are requested.
+    pub fn has_work(&self) -> bool {
         !self.requested_pages.iter().all(BTreeSet::is_empty)
+            || !self.requested_verdicts.iter().all(VecDeque::is_empty)
+    }
+
+    /// Returns the answer to the oldest request for verdicts.
+    pub fn poll_verdicts(
+        &mut self,
+        logs: &mut LogStore,
+        replicas: &Replicas,
+        site: SiteId,
+        priority: Priority,
+    ) -> Option<Vec<SummaryReply>> {
+        let (id, episode) = self.requested_verdicts[priority as usize].pop_front()?;
+        let mut positions = replicas.verdicts.find_logged(&episode);
+        positions.retain(|position| position.log.site == site && !logs.revoked.contains(*position));
+        let verdicts = (positions.into_iter().take(MAX_SENT_VERDICTS))
+            .filter_map(|position| logs.read_entry(position))
+            .map(|verdict| SummaryReply::Verdict(priority, verdict.into()));
+        Some(Vec::from_iter(
+            verdicts.chain([SummaryReply::VerdictsEnd(priority, id)]),
+        ))
     }
 
     /// Returns a requested page, unless the next few watches all wait for their rule or the index.

@@ -1,28 +1,24 @@
-//! The ring on summaries: sites export counters, and an owner fetches only the facts of the keys that
-//! those do not rule out. See `hmesh_correlate::FleetTable` for the counters.
-//!
-//! It runs only in *shadow mode*, beside the feeds of facts and on the same links, and decides nothing.
-//! `shadow` checks that it would have supplied the witness of each of the ring's verdicts.
+//! The feeds between holders and ring owners. Sites export counters, and an owner fetches only the
+//! facts of the keys that those do not rule out. See `hmesh_correlate::FleetTable` for the counters.
 //!
 //! | holder | owner | job |
 //! | --- | --- | --- |
 //! | `held` | | a site's summaries, kept up to date and saved |
-//! | `server` | `owner` | the feed of summaries: all records, newest first, and then their changes |
+//! | `server`, `served_feed` | `owner` | the feed of summaries: all records, newest first, and then their changes |
 //! | `key_server` | `watches` | a *watch*: the stored and the new facts of one candidate |
 
 mod held;
 mod key_server;
 mod owner;
 mod queries;
+mod served_feed;
 mod server;
-mod shadow;
 mod watches;
 
 #[cfg(test)]
 pub use self::held::HeldSummaries;
-pub use self::owner::SummaryOwner;
+pub use self::owner::{Delivery, SummaryOwner};
 pub use self::server::SummaryServer;
-pub use self::shadow::ShadowReport;
 
 use hmesh_correlate::get_day;
 

@@ -1,36 +1,39 @@
-//! An owner's side of the feeds of summaries.
+//! An owner's side of the feeds: it finds candidates in the summaries, and indexes their watched facts.
 //!
 //! A site's records come from the one holder on whose link the owner asks for its proofs, and are
 //! replaced when that link is. What only a former holder had could not be proven anyway.
+//!
+//! The caller chooses the partitions and the links. Nothing here reads a local replica.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{
-    CounterId, Episode, Fact, FeedId, FleetTable, Rule, SummaryCandidate, SummaryPlan,
+    CounterId, Engine, Episode, EvidenceIndex, Fact, FeedId, FleetTable, RuleSet, SummaryCandidate,
+    SummaryPlan,
 };
 use hmesh_identity::SiteId;
 
-use super::shadow::{Shadow, ShadowReport, SiteState};
-use super::watches::Watches;
+use super::watches::{SiteProgress, Watch, Watches};
 use super::{get_first_open_day, get_first_retained_day};
-use crate::config::WatchStart;
 use crate::context::Context;
-use crate::link::{LinkKind, SubscriptionKey};
-use crate::wire::{Decoder, KeySelector, Message, Priority, SummaryReply, SummaryRequest};
+use crate::link::SubscriptionKey;
+use crate::log::Position;
+use crate::timing::{RANK_WAIT_MS, SINGLE_SITE_WAIT_MS, VERDICT_TRANSIT_MS};
+use crate::wire::{Decoder, KeySelector, Message, PageEnd, Priority, SummaryReply, SummaryRequest};
 
-/// As long as a decider waits for each higher rank.
-const RANK_WAIT_MS: i64 = 300;
-/// A site that has all the evidence normally decides by itself within this time.
-const SINGLE_SITE_WAIT_MS: i64 = 600;
-/// Stored records wait this long for the other sites' lists of decided episodes.
-const CLAIM_WAIT_MS: i64 = 800;
 /// A key is watched early for the events of this recent past, and of the future.
 const EARLY_AGE_MS: i64 = 60_000;
-/// About a millisecond.
-const ENTITIES_PER_SLICE: usize = 256;
+/// A few milliseconds.
+const ENTITIES_PER_SLICE: usize = 1024;
+/// A new owner has a feed of every reachable site within this time.
+const DIAL_TIME_MS: i64 = 5000;
 const SWEEP_INTERVAL_MS: i64 = 600_000;
+/// The index keeps the facts of ended watches until it has this many bytes, and twice as many as the
+/// running watches had loaded. Then it is emptied, and those load their facts again.
+const MIN_COMPACTED_INDEX_BYTES: u64 = 16 << 20;
 
 pub(super) struct SummaryFeed {
     connection: ConnectionId,
@@ -38,13 +41,30 @@ pub(super) struct SummaryFeed {
     id: u64,
     pub(super) table_id: FeedId,
     is_complete: bool,
-    subscribed_ms: i64,
+    /// Whether the holder's list of decided episodes has arrived.
+    has_claims: bool,
+    /// Since when the holder has been degraded.
+    degraded_ms: Option<i64>,
+    /// When the holder last reported a backlog.
+    backlog_ms: Option<i64>,
+    /// The records that have arrived while the feed was incomplete.
+    loaded_record_count: usize,
     /// By [`Priority`].
     decoders: [Decoder; 2],
 }
 
-/// The summaries and the watches of a delegate's partitions.
+/// What a reply has brought for the decider.
+pub enum Delivery {
+    /// The engine may have candidates. Their verdicts may still be in transit if `is_backlog`.
+    Facts { is_backlog: bool },
+    /// An unchecked verdict.
+    Verdict(Vec<u8>),
+}
+
+/// The summaries and the watches of some partitions.
 pub struct SummaryOwner {
+    /// Has the facts of the watched episodes. Its other candidates are incomplete, and must be ignored.
+    pub engine: Engine,
     pub(super) table: FleetTable,
     counters: Vec<CounterId>,
     /// This node's rank among the owners of each partition.
@@ -52,11 +72,14 @@ pub struct SummaryOwner {
     /// A feed whose link has closed stays until its successor starts, for the bound of the others.
     pub(super) feeds: BTreeMap<SiteId, SummaryFeed>,
     pub(super) watches: Watches,
-    shadow: Shadow,
+    /// When this node last gained a partition.
+    acquired_ms: i64,
     first_day: i32,
     /// Candidates whose windows end by this time may have been discarded as expired.
     discarded_end_ms: i64,
     next_sweep_ms: i64,
+    /// The size of the index at the first sweep after it was emptied.
+    loaded_index_bytes: Option<u64>,
 }
 
 fn create_table(context: &Context) -> (FleetTable, Vec<CounterId>) {
@@ -64,54 +87,73 @@ fn create_table(context: &Context) -> (FleetTable, Vec<CounterId>) {
     (FleetTable::new(plan.clone()), plan.list_counters())
 }
 
+/// Returns the times of the facts that decide `episode`, and whether it is within its rule's scope.
+fn get_watched_times(rules: &RuleSet, episode: &Episode) -> Option<Range<i64>> {
+    let (key, window_ms) = (&episode.key, episode.get_time_range());
+    let times_ms = rules.get_rule(key.rule)?.get_evidence_times(episode);
+    let former_ms = (rules.get_versions(key.rule))
+        .and_then(|versions| versions.get_evidence_times(key, window_ms.start));
+    Some(former_ms.map_or(times_ms.start, |former| former.start.min(times_ms.start))..times_ms.end)
+}
+
 impl SummaryOwner {
-    pub fn new(context: &Context) -> Self {
+    /// Creates an owner without partitions, and empties `index` for its facts.
+    pub fn new(context: &Context, index: Box<dyn EvidenceIndex>) -> Self {
         let (table, counters) = create_table(context);
+        let mut engine = Engine::new(context.rules.clone(), index);
+        engine.clear();
         Self {
+            engine,
             table,
             counters,
             ranks: BTreeMap::new(),
             feeds: BTreeMap::new(),
             watches: Watches::default(),
-            shadow: Shadow::default(),
+            acquired_ms: context.clock_ms,
             first_day: i32::MIN,
             discarded_end_ms: i64::MIN,
             next_sweep_ms: context.clock_ms + SWEEP_INTERVAL_MS,
-        }
-    }
-
-    /// Counts the bytes of a message that crosses between sites.
-    fn record_message(&mut self, context: &Context, connection: ConnectionId, message: &Message) {
-        if (context.links.get(connection)).is_some_and(|link| link.kind != LinkKind::Site) {
-            self.shadow.record_message(message);
+            loaded_index_bytes: None,
         }
     }
 
     fn send_requests(&mut self, context: &mut Context) {
+        context.counters.watches += std::mem::take(&mut self.watches.started_count);
         for (site, request) in std::mem::take(&mut self.watches.requests) {
-            if let Some(connection) = self.feeds.get(&site).map(|feed| feed.connection) {
-                let message = Message::SummaryRequest(site, request);
-                self.record_message(context, connection, &message);
-                context.links.send(connection, message);
+            if let Some(feed) = self.feeds.get(&site) {
+                (context.links).send(feed.connection, Message::SummaryRequest(site, request));
             }
         }
+    }
+
+    fn end_feed(&mut self, context: &mut Context, site: SiteId) -> Option<SummaryFeed> {
+        let feed = self.feeds.remove(&site)?;
+        let request = Message::SummaryRequest(site, SummaryRequest::Unsubscribe);
+        context.links.send(feed.connection, request);
+        self.table.close_feed(feed.table_id);
+        Some(feed)
     }
 
     /// Ends all feeds. The next reconciliation loads everything again, under the present rules.
     pub fn reset_feeds(&mut self, context: &mut Context) {
         self.watches.reset_watches(&context.rules);
-        (self.watches.requests).extend(
-            self.feeds
-                .keys()
-                .map(|site| (*site, SummaryRequest::Unsubscribe)),
-        );
-        self.send_requests(context);
-        self.feeds.clear();
+        for site in Vec::from_iter(self.feeds.keys().copied()) {
+            self.end_feed(context, site);
+        }
         self.ranks.clear();
         self.discarded_end_ms = i64::MIN;
-        self.shadow.excuse_verdicts();
         (self.table, self.counters) = create_table(context);
+        self.clear_index();
+        self.engine.set_rules(context.rules.clone());
+        self.engine.expire(i64::MIN);
         context.request_reconciliation();
+    }
+
+    /// Drops all facts, and makes the started watches load theirs again.
+    fn clear_index(&mut self) {
+        self.engine.clear();
+        self.loaded_index_bytes = None;
+        (self.feeds.keys()).for_each(|site| self.watches.repeat_watches(*site));
     }
 
     /// Follows the partitions in `ranks` on `links`, which has the link to a holder of each site.
@@ -129,16 +171,16 @@ impl SummaryOwner {
             self.reset_feeds(context);
         }
         let is_changed = !(ranks.clone().map(|rank| rank.0)).eq(self.ranks.keys().copied());
-        if !ranks.clone().eq(self
-            .ranks
-            .iter()
-            .map(|(partition, rank)| (*partition, *rank)))
-        {
-            self.ranks = ranks.collect();
+        if is_changed || !(ranks.clone().map(|rank| rank.1)).eq(self.ranks.values().copied()) {
+            let former = std::mem::replace(&mut self.ranks, ranks.collect());
+            if !(self.ranks.keys()).all(|partition| former.contains_key(partition)) {
+                self.acquired_ms = context.clock_ms;
+                (self.feeds.values_mut())
+                    .for_each(|feed| (feed.is_complete, feed.has_claims) = (false, false));
+            }
         }
         if is_changed {
-            self.table
-                .set_partitions(&Vec::from_iter(self.ranks.keys().copied()));
+            (self.table).set_partitions(&Vec::from_iter(self.ranks.keys().copied()));
             self.forget_other_episodes(context);
         }
         for (site, connection) in links {
@@ -159,44 +201,33 @@ impl SummaryOwner {
             }
         }
         self.send_requests(context);
-        let get_site_state = |site: SiteId| {
-            let feed = self.feeds.get(&site)?;
-            context.links.get(feed.connection)?;
-            Some(SiteState {
-                subscribed_ms: feed.subscribed_ms,
-                is_complete: feed.is_complete,
-            })
-        };
-        (self.shadow).check_overdue_verdicts(context.clock_ms, &mut self.watches, get_site_state);
     }
 
     fn replace_feed(&mut self, context: &mut Context, site: SiteId, connection: ConnectionId) {
-        self.watches
-            .requests
-            .push((site, SummaryRequest::Unsubscribe));
         self.send_requests(context);
+        let former = self.end_feed(context, site);
+        self.watches.remove_claims(site);
         let feed = SummaryFeed {
             connection,
             id: context.allocate_id(),
             table_id: self.table.open_feed(),
             is_complete: false,
-            subscribed_ms: context.clock_ms,
+            has_claims: false,
+            degraded_ms: None,
+            backlog_ms: former.and_then(|former| former.backlog_ms),
+            loaded_record_count: 0,
             decoders: Default::default(),
         };
-        if let Some(former) = self.feeds.insert(site, feed) {
-            self.table.close_feed(former.table_id);
-        }
+        self.feeds.insert(site, feed);
     }
 
     fn forget_other_episodes(&mut self, context: &Context) {
         let start_ms = context.logs.get_retention_start_ms();
         self.discarded_end_ms = self.discarded_end_ms.max(start_ms);
-        let is_kept = |episode: &Episode| {
+        self.watches.retain_episodes(|episode| {
             self.ranks.contains_key(&episode.key.get_partition())
                 && episode.get_time_range().end > start_ms
-        };
-        self.watches.retain_episodes(is_kept);
-        self.shadow.retain_verdicts(is_kept, start_ms);
+        });
     }
 
     pub fn handle_reply(
@@ -205,67 +236,97 @@ impl SummaryOwner {
         (site, connection): SubscriptionKey,
         id: u64,
         reply: SummaryReply,
-    ) {
-        self.record_message(
-            context,
-            connection,
-            &Message::SummaryReply(site, id, reply.clone()),
-        );
-        let feed = self.feeds.get_mut(&site);
-        let Some(feed) = feed.filter(|feed| (feed.connection, feed.id) == (connection, id)) else {
-            return;
-        };
+    ) -> Option<Delivery> {
+        let feed = (self.feeds.get_mut(&site))
+            .filter(|feed| (feed.connection, feed.id) == (connection, id))?;
+        let (clock_ms, mut delivery) = (context.clock_ms, None);
         match reply {
             SummaryReply::Records(priority, batch) => {
-                if (self
-                    .table
-                    .merge_batch(feed.table_id, &batch, priority == Priority::Live))
-                .is_none()
-                {
-                    return context.reject_link(connection, "message_malformed");
-                }
+                let is_live = priority == Priority::Live;
+                let Some(count) = self.table.merge_batch(feed.table_id, &batch, is_live) else {
+                    context.reject_link(connection, "message_malformed");
+                    return None;
+                };
+                feed.has_claims |= !is_live;
+                context.counters.feed_records += count as u64;
+                feed.loaded_record_count += usize::from(!is_live && !feed.is_complete) * count;
                 self.evaluate_entities(context, true, usize::MAX);
             }
             SummaryReply::Decided(prefixes) => self.watches.add_claims(site, prefixes),
-            SummaryReply::Complete(is_complete) => feed.is_complete = is_complete,
+            SummaryReply::Complete(is_complete) => {
+                feed.is_complete = is_complete;
+                feed.has_claims |= is_complete;
+            }
+            SummaryReply::Degraded(is_degraded) => {
+                feed.degraded_ms = is_degraded.then_some(clock_ms)
+            }
+            SummaryReply::ReceivingBacklog => feed.backlog_ms = Some(clock_ms),
+            SummaryReply::Verdict(_, verdict) => {
+                delivery = Some(Delivery::Verdict(verdict.into_vec()))
+            }
+            SummaryReply::VerdictsEnd(_, id) => self.watches.handle_verdicts_end(id, clock_ms),
             SummaryReply::Facts {
                 priority,
                 facts,
                 page,
             } => {
-                let mut input = &facts[..];
-                while !input.is_empty() {
-                    let fact = feed.decoders[priority as usize].take_fact(&mut input);
-                    let Some(fact) = fact.filter(|fact| fact.source.site == site.0) else {
-                        return context.reject_link(connection, "message_malformed");
-                    };
-                    self.shadow.record_watched_fact(&fact, context.clock_ms);
-                }
-                if let Some((id, end)) = page {
-                    self.watches.handle_page(site, id, end);
-                }
-                self.shadow.confirm_verdicts(&mut self.watches);
+                let Some(facts) = decode_facts(&mut feed.decoders[priority as usize], site, &facts)
+                else {
+                    context.reject_link(connection, "message_malformed");
+                    return None;
+                };
+                context.counters.feed_facts[priority as usize] += facts.len() as u64;
+                self.insert_facts(site, &facts, page, clock_ms);
+                let is_backlog = priority == Priority::Backlog && page.is_none();
+                delivery = Some(Delivery::Facts { is_backlog });
             }
         }
         self.send_requests(context);
+        delivery
+    }
+
+    fn insert_facts(
+        &mut self,
+        site: SiteId,
+        facts: &[Fact],
+        page: Option<(u64, PageEnd)>,
+        clock_ms: i64,
+    ) {
+        self.engine.insert_facts(facts);
+        let Some((id, end)) = page else {
+            return (facts.iter()).for_each(|fact| {
+                self.watches
+                    .record_new_fact(&fact.contribution.key, clock_ms)
+            });
+        };
+        let progress = SiteProgress {
+            end: Some(end),
+            oldest_ms: facts.iter().map(|fact| fact.contribution.time_ms).min(),
+        };
+        // The engine may have had these facts before the watch, and even an empty page can close a gap.
+        if let Some(episode) = self.watches.handle_page(site, id, progress) {
+            self.engine.reopen_episode(episode);
+        }
     }
 
     /// Evaluates up to `limit` entities. Returns whether more may remain.
     fn evaluate_entities(&mut self, context: &Context, is_live: bool, limit: usize) -> bool {
-        let early_from_ms = match context.config.summary_shadow {
-            Some(WatchStart::Early) => context.unix_ms - EARLY_AGE_MS,
-            _ => i64::MAX,
-        };
-        let mut candidates = Vec::new();
-        let has_more = (0..limit).all(|_| {
-            self.table
-                .evaluate_entity(is_live, early_from_ms, &mut candidates)
-        });
+        let (early_from_ms, mut candidates) = (context.unix_ms - EARLY_AGE_MS, Vec::new());
+        let has_more = (0..limit)
+            .all(|_| (self.table).evaluate_entity(is_live, early_from_ms, &mut candidates));
+        // Most episodes of stored records are decided, which another site's list may be about to show.
+        let awaits_claims = !is_live && !candidates.is_empty() && self.may_lack_claims(context);
         for candidate in candidates {
-            self.add_candidate(context, candidate, is_live);
+            self.add_candidate(context, candidate, is_live, awaits_claims);
         }
         self.watches.start_due_watches(context.clock_ms);
         has_more
+    }
+
+    fn may_lack_claims(&self, context: &Context) -> bool {
+        context.clock_ms < self.acquired_ms + DIAL_TIME_MS
+            || (self.feeds.values())
+                .any(|feed| !feed.has_claims || context.links.get(feed.connection).is_none())
     }
 
     fn add_candidate(
@@ -273,6 +334,7 @@ impl SummaryOwner {
         context: &Context,
         candidate: SummaryCandidate,
         is_live: bool,
+        awaits_claims: bool,
     ) -> Option<()> {
         let SummaryCandidate { episode, feeds } = candidate;
         let end_ms = episode.get_time_range().end;
@@ -283,113 +345,131 @@ impl SummaryOwner {
             self.discarded_end_ms = self.discarded_end_ms.max(end_ms);
             return None;
         }
-        let rule = context.rules.get_rule(episode.key.rule)?;
-        let is_current = is_live || end_ms > context.unix_ms - EARLY_AGE_MS;
         let selector = KeySelector {
             key: episode.key.clone(),
-            derivation_id: rule.derivation_id(),
-            times_ms: rule.get_evidence_times(&episode),
-            priority: if is_current {
-                Priority::Live
-            } else {
-                Priority::Backlog
+            derivation_id: context.rules.get_rule(episode.key.rule)?.derivation_id(),
+            times_ms: get_watched_times(&context.rules, &episode)?,
+            priority: match is_live || end_ms > context.unix_ms - EARLY_AGE_MS {
+                true => Priority::Live,
+                false => Priority::Backlog,
             },
         };
         let wait_ms = *self.ranks.get(&episode.key.get_partition())? as i64 * RANK_WAIT_MS
             + i64::from(feeds.len() == 1) * SINGLE_SITE_WAIT_MS
-            + i64::from(!is_current) * CLAIM_WAIT_MS;
-        let sites = (self.feeds.iter())
-            .filter(|(_, feed)| feeds.binary_search(&feed.table_id).is_ok())
-            .map(|(site, _)| *site);
+            + i64::from(awaits_claims) * VERDICT_TRANSIT_MS;
+        let sites = self.list_feed_sites(&feeds).into_iter();
         (self.watches).add_candidate((episode, selector), sites, (context.clock_ms, wait_ms));
         Some(())
     }
 
     /// Does one slice of deferred work. Returns whether more remains.
     pub fn run_slice(&mut self, context: &mut Context) -> bool {
+        if self.engine.is_damaged() {
+            self.clear_index();
+        } else if self.engine.has_work() {
+            self.engine.run_work();
+        }
         let mut has_work = self.evaluate_entities(context, false, ENTITIES_PER_SLICE);
         if !has_work && context.clock_ms >= self.next_sweep_ms {
             has_work = (self.table).sweep_shard(self.first_day..get_first_open_day(context));
             if !has_work {
-                self.next_sweep_ms = context.clock_ms + SWEEP_INTERVAL_MS;
-                self.forget_other_episodes(context);
+                self.finish_sweep(context);
             }
         }
         self.send_requests(context);
-        has_work
+        has_work || self.engine.has_work()
+    }
+
+    fn finish_sweep(&mut self, context: &Context) {
+        self.next_sweep_ms = context.clock_ms + SWEEP_INTERVAL_MS;
+        self.forget_other_episodes(context);
+        self.engine.expire(context.logs.get_retention_start_ms());
+        let index_bytes = self.engine.get_disk_bytes();
+        let loaded_bytes = *self.loaded_index_bytes.get_or_insert(index_bytes);
+        if index_bytes > MIN_COMPACTED_INDEX_BYTES.max(2 * loaded_bytes) {
+            self.clear_index();
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
         let has_requests = !self.watches.requests.is_empty();
-        has_requests
-            .then_some(i64::MIN)
-            .or(self.watches.poll_timeout())
+        (has_requests.then_some(i64::MIN)).or(self.watches.poll_timeout())
     }
 
     /// Ends the watch of an episode whose verdict this node has checked or written.
     pub fn mark_decided(&mut self, episode: &Episode) {
-        if self.ranks.contains_key(&episode.key.get_partition()) && !self.shadow.is_pending(episode)
-        {
+        if self.ranks.contains_key(&episode.key.get_partition()) {
             self.watches.mark_decided(episode);
         }
     }
 
-    /// Notes `facts` that a feed of facts has brought in `byte_count` bytes.
-    pub fn record_fed_facts(
-        &mut self,
-        context: &Context,
-        connection: ConnectionId,
-        (priority, byte_count): (Priority, usize),
-        facts: &[Fact],
-    ) {
-        let is_remote =
-            (context.links.get(connection)).is_some_and(|link| link.kind != LinkKind::Site);
-        (self.shadow).record_fed_facts(
-            facts,
-            usize::from(is_remote) * byte_count,
-            priority,
-            context.clock_ms,
-        );
-    }
-
-    /// Expects the watches to supply `facts`, with which the ring has just decided `episode`.
-    pub fn expect_witness(
-        &mut self,
-        context: &Context,
-        (rule, episode): (&Rule, &Episode),
-        facts: &[Fact],
-    ) {
-        // The ring may still have the facts of an expired window, which is no candidate.
-        if episode.get_time_range().end <= context.logs.get_retention_start_ms() {
-            return tracing::debug!(?episode, "expecting no watch of an expired window");
-        }
-        // A witness that was found before a change of rules may be none afterwards.
-        let is_current = context
-            .rules
-            .get_rule(rule.id())
-            .is_some_and(|current| **current == *rule);
-        if let Some(&rank) = self.ranks.get(&episode.key.get_partition())
-            && is_current
-            && !self.watches.is_decided(episode)
-        {
-            (self.shadow).expect_witness(episode, facts, rank == 0, context.clock_ms);
-            self.shadow.confirm_verdicts(&mut self.watches);
-        }
-    }
-
     #[cfg(test)]
+    pub fn get_feed_id(&self, site: SiteId) -> u64 {
+        self.feeds[&site].id
+    }
+
     pub fn get_watches(&self) -> &Watches {
         &self.watches
     }
 
-    pub fn take_report(&mut self) -> ShadowReport {
-        ShadowReport {
-            watch_count: std::mem::take(&mut self.watches.started_count),
-            ..std::mem::take(&mut self.shadow.report)
-        }
+    /// Returns the watch of `episode` if it has started. No other episode may be evaluated.
+    pub fn get_started_watch(&self, episode: &Episode) -> Option<&Watch> {
+        (self.watches.get_watch(episode)).filter(|watch| watch.is_started())
     }
 
-    pub fn get_violation(&self) -> Option<&'static str> {
-        self.shadow.violation
+    /// Returns the time below which a connected site has yet to send the stored facts of `episode`.
+    pub fn find_loading_end_ms(&self, context: &Context, episode: &Episode) -> Option<i64> {
+        let is_connected = |site: &SiteId| {
+            (self.feeds.get(site)).is_some_and(|feed| context.links.get(feed.connection).is_some())
+        };
+        (self.get_started_watch(episode)?.sites.iter())
+            .filter(|(_, progress)| matches!(progress.end, None | Some(PageEnd::Unfinished)))
+            .filter(|(site, _)| is_connected(site))
+            .map(|(_, progress)| {
+                progress
+                    .oldest_ms
+                    .map_or(i64::MAX, |ms| ms.saturating_add(1))
+            })
+            .max()
     }
+
+    /// Whether the table has all records of `site`.
+    pub fn is_feed_complete(&self, site: SiteId) -> bool {
+        self.feeds.get(&site).is_some_and(|feed| feed.is_complete)
+    }
+
+    /// Whether the engine has every fact of `episode` that the holder of `site` should have.
+    pub fn has_loaded(&self, site: SiteId, episode: &Episode) -> bool {
+        self.is_feed_complete(site)
+            && (self.watches.get_watch(episode))
+                .and_then(|watch| watch.sites.get(&site))
+                .is_none_or(|progress| progress.end == Some(PageEnd::Complete))
+    }
+
+    /// Returns the time since which the holder of `site` has been degraded.
+    pub fn get_degraded_ms(&self, site: SiteId) -> Option<i64> {
+        self.feeds.get(&site)?.degraded_ms
+    }
+
+    /// Returns when a holder of `site` last reported that it receives a backlog.
+    pub fn get_backlog_ms(&self, site: SiteId) -> Option<i64> {
+        self.feeds.get(&site)?.backlog_ms
+    }
+
+    /// Returns the number of stored records that the present feeds have brought.
+    pub fn count_loaded_records(&self) -> usize {
+        (self.feeds.values().map(|feed| feed.loaded_record_count)).sum()
+    }
+}
+
+/// Returns `None` unless `input` has only facts of the evidence of `site`.
+fn decode_facts(decoder: &mut Decoder, site: SiteId, mut input: &[u8]) -> Option<Vec<Fact>> {
+    let mut facts = Vec::new();
+    while !input.is_empty() {
+        facts.push(decoder.take_fact(&mut input).filter(|fact| {
+            let log = Position::from(fact.source).log;
+            log.site == site && log.stream.is_evidence()
+        })?);
+    }
+    Some(facts)
 }

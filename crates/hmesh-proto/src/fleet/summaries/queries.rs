@@ -34,7 +34,7 @@ impl SummaryOwner {
             .filter(|_| rule.get_evidence_times(&episode).start <= times.start);
         let mut sites = self.list_feed_sites(&self.table.list_feeds(key, times));
         sites.retain(|site| {
-            watch.is_none_or(|watch| watch.sites.get(site) != Some(&Some(PageEnd::Complete)))
+            watch.and_then(|watch| watch.sites.get(site)?.end) != Some(PageEnd::Complete)
         });
         sites
     }

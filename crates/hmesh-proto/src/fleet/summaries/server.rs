@@ -1,166 +1,31 @@
-//! A holder's side of the feeds of summaries.
-//!
-//! Every batch carries states of counters that only rise, so the stored records and the changes need
-//! no order between them, and anything can be sent again.
+//! The summaries of the sites that this node holds, and the feeds that follow them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{
-    CounterId, CounterMap, FULL_BATCH_BYTES, Fact, PARTITION_BITS, PARTITION_COUNT, SummaryPlan,
-    SummaryUpdate, VALID_TIMES_MS, split_postings,
+    CounterId, Fact, PARTITION_BITS, PARTITION_COUNT, SummaryPlan, SummaryUpdate, VALID_TIMES_MS,
+    split_postings,
 };
 use hmesh_identity::SiteId;
 use smallvec::SmallVec;
 
+use super::get_first_retained_day;
 use super::held::HeldSummaries;
-use super::key_server::KeyServer;
+use super::served_feed::{ServedFeed, has_window};
 use crate::context::Context;
 use crate::detect::replicas::{Replicas, may_hold_site};
-use crate::link::{Links, SubscriptionKey, Urgency};
-use crate::routing::is_delegate;
-use crate::wire::{FeedReply, Message, Priority, SummaryReply, SummaryRequest};
+use crate::fleet::directory::is_shore_node;
+use crate::link::{Links, SiteStatusCursor, SubscriptionKey, Urgency};
+use crate::log::{Coverage, LogId, Stream};
+use crate::routing::get_own_servers;
+use crate::site::replication::send_partial_expiry;
+use crate::timing::BACKLOG_PAUSE_MS;
+use crate::wire::{Priority, SummaryReply, SummaryRequest};
 
-/// With more changes waiting for the link, all records are sent again instead.
-const MAX_QUEUED_UPDATES: usize = 32_768;
-const UPDATES_PER_MESSAGE: usize = 1024;
-const PREFIXES_PER_MESSAGE: usize = 4096;
 /// About 200 MB. An owner of the built-in pack has a few thousand.
 const MAX_WATCHES: usize = 1 << 20;
-
-/// The stored records that a feed has yet to send of some partitions.
-struct Snapshot {
-    partitions: Vec<u16>,
-    /// The day in progress. It is `i32::MAX` while the decided episodes are being sent.
-    day: i32,
-    partition_index: usize,
-}
-
-struct ServedFeed {
-    id: u64,
-    partitions: Vec<u16>,
-    counters: Vec<CounterId>,
-    counter_map: CounterMap,
-    /// The last one runs first.
-    snapshots: Vec<Snapshot>,
-    /// Changes, by [`Priority`].
-    queues: [Vec<SummaryUpdate>; 2],
-    is_reported_complete: bool,
-    keys: KeyServer,
-}
-
-fn has_window(links: &Links, connection: ConnectionId, priority: Priority) -> bool {
-    (links.get(connection)).is_some_and(|link| link.has_window(priority))
-}
-
-impl ServedFeed {
-    fn start_snapshot(&mut self, partitions: Vec<u16>) {
-        self.snapshots
-            .extend((!partitions.is_empty()).then_some(Snapshot {
-                partitions,
-                day: i32::MAX,
-                partition_index: 0,
-            }));
-    }
-
-    fn restart_snapshot(&mut self) {
-        (self.snapshots, self.queues) = Default::default();
-        self.start_snapshot(self.partitions.clone());
-    }
-
-    fn set_partitions(&mut self, partitions: Vec<u16>) {
-        let mut added = partitions.clone();
-        added.retain(|partition| self.partitions.binary_search(partition).is_err());
-        self.partitions = partitions;
-        self.start_snapshot(added);
-        if self.snapshots.len() > usize::from(PARTITION_COUNT) {
-            self.restart_snapshot();
-        }
-    }
-
-    /// Returns the next messages of the newest snapshot.
-    fn advance_snapshot(
-        &mut self,
-        held: &HeldSummaries,
-        replicas: &Replicas,
-        site: SiteId,
-    ) -> Vec<SummaryReply> {
-        let (mut prefixes, mut batches) = (Vec::new(), vec![Vec::new()]);
-        while let Some(snapshot) = self.snapshots.last_mut()
-            && batches.iter().map(Vec::len).sum::<usize>() + size_of_val(&prefixes[..])
-                < FULL_BATCH_BYTES
-        {
-            let Some(&partition) = snapshot.partitions.get(snapshot.partition_index) else {
-                match held.table.find_day_before(snapshot.day) {
-                    Some(day) => (snapshot.day, snapshot.partition_index) = (day, 0),
-                    None => drop(self.snapshots.pop()),
-                }
-                continue;
-            };
-            snapshot.partition_index += 1;
-            if snapshot.day == i32::MAX {
-                let ids = replicas.verdicts.iter_decided(site, partition);
-                prefixes.extend(ids.filter_map(|id| id.first_chunk().copied()));
-            } else {
-                let bucket = (snapshot.day, partition);
-                (held.table).export_bucket(bucket, &self.counter_map, &mut batches);
-            }
-        }
-        let decided =
-            (prefixes.chunks(PREFIXES_PER_MESSAGE)).map(|ids| SummaryReply::Decided(ids.to_vec()));
-        batches.retain(|batch| !batch.is_empty());
-        let records = (batches.into_iter())
-            .map(|batch| SummaryReply::Records(Priority::Backlog, batch.into()));
-        decided.chain(records).collect()
-    }
-
-    fn send_reply(
-        &self,
-        links: &mut Links,
-        (site, connection): SubscriptionKey,
-        reply: SummaryReply,
-    ) {
-        links.send(connection, Message::SummaryReply(site, self.id, reply));
-    }
-
-    /// Sends one requested page. Returns whether it could.
-    fn send_page(
-        &mut self,
-        context: &mut Context,
-        replicas: &mut Replicas,
-        key: SubscriptionKey,
-    ) -> bool {
-        let reply = [Priority::Live, Priority::Backlog]
-            .into_iter()
-            .find_map(|priority| {
-                has_window(&context.links, key.1, priority)
-                    .then(|| self.keys.poll_page(context, replicas, key.0, priority))?
-            });
-        reply
-            .map(|reply| self.send_reply(&mut context.links, key, reply))
-            .is_some()
-    }
-
-    /// Tells the owner if the records that it has been sent have become complete or incomplete.
-    fn report_completeness(
-        &mut self,
-        context: &mut Context,
-        replicas: &Replicas,
-        held: &HeldSummaries,
-        key: SubscriptionKey,
-    ) {
-        let is_complete = self.snapshots.is_empty()
-            && !held.is_replaying()
-            && self.counter_map.count_counters() == self.counters.len()
-            && context.logs.has_history_from(i64::MIN)
-            && replicas.get_replica(&key.0).is_some()
-            && (self.is_reported_complete || self.queues[Priority::Backlog as usize].is_empty());
-        if std::mem::replace(&mut self.is_reported_complete, is_complete) != is_complete {
-            self.send_reply(&mut context.links, key, SummaryReply::Complete(is_complete));
-        }
-    }
-}
 
 struct ServedSite {
     held: HeldSummaries,
@@ -173,51 +38,58 @@ impl ServedSite {
     /// Calls `visit` with the feeds of `partition`, and schedules a flush of those for which it returns true.
     fn visit_subscribers(
         &mut self,
-        links: &mut Links,
+        context: &mut Context,
         partition: u16,
         urgency: Urgency,
-        mut visit: impl FnMut(&mut ServedFeed) -> bool,
+        mut visit: impl FnMut(&mut Context, &mut ServedFeed) -> bool,
     ) {
         let connections = self.subscribers.entry(partition).or_insert_with(|| {
-            let feeds = self.feeds.iter();
-            let feeds = feeds.filter(|(_, feed)| feed.partitions.binary_search(&partition).is_ok());
+            let feeds = (self.feeds.iter()).filter(|(_, feed)| feed.has_partition(partition));
             feeds.map(|(connection, _)| *connection).collect()
         });
         for connection in connections {
-            if self.feeds.get_mut(connection).is_some_and(&mut visit) {
-                links.schedule_flush(*connection, urgency);
+            if (self.feeds.get_mut(connection)).is_some_and(|feed| visit(context, feed)) {
+                context.links.schedule_flush(*connection, urgency);
             }
         }
     }
 
     fn queue_updates(
         &mut self,
-        links: &mut Links,
+        context: &mut Context,
         updates: &mut Vec<SummaryUpdate>,
         priority: Priority,
         urgency: Urgency,
     ) {
         for update in updates.drain(..) {
-            self.visit_subscribers(links, update.partition, urgency, |feed| {
-                feed.queues[priority as usize].push(update.clone());
-                if feed.queues[priority as usize].len() > MAX_QUEUED_UPDATES {
-                    feed.restart_snapshot();
-                }
+            self.visit_subscribers(context, update.partition, urgency, |_, feed| {
+                feed.queue_update(update.clone(), priority);
                 true
             });
         }
     }
 }
 
-/// The summaries of the sites that this node holds, and the owners that follow them.
+/// Whether owners may take the feed of its own site from this node.
+fn serves_own_site(context: &Context) -> bool {
+    is_shore_node(&context.identity)
+        && context.membership.is_ready()
+        && (context.membership.is_archive()
+            || get_own_servers(context).contains(&context.identity.node))
+}
+
 #[derive(Default)]
 pub struct SummaryServer {
     /// Compiled at its first use under each pack.
     plan: Option<Arc<SummaryPlan>>,
     sites: BTreeMap<SiteId, ServedSite>,
-    /// Includes every feed that has a snapshot or a requested page.
+    /// Includes every feed that has work.
     busy_feeds: BTreeSet<SubscriptionKey>,
     last_feed: Option<SubscriptionKey>,
+    /// When a snapshot last advanced.
+    snapshot_ms: Option<i64>,
+    /// The first retained day at the last reconciliation.
+    first_day: i32,
     /// A buffer that is empty between calls.
     updates: Vec<SummaryUpdate>,
 }
@@ -242,6 +114,37 @@ impl SummaryServer {
         self.sites.contains_key(&site)
     }
 
+    pub fn has_feeds(&self) -> bool {
+        self.iter_feeds().next().is_some()
+    }
+
+    pub fn iter_feeds(&self) -> impl Iterator<Item = SubscriptionKey> {
+        (self.sites.keys()).flat_map(|site| self.iter_site_feeds(*site))
+    }
+
+    pub fn iter_site_feeds(&self, site: SiteId) -> impl Iterator<Item = SubscriptionKey> {
+        (self.sites.get(&site).into_iter())
+            .flat_map(move |served| served.feeds.keys().map(move |link| (site, *link)))
+    }
+
+    pub fn iter_status_cursors(
+        &mut self,
+        site: SiteId,
+    ) -> impl Iterator<Item = (ConnectionId, &mut SiteStatusCursor)> {
+        (self.sites.get_mut(&site).into_iter())
+            .flat_map(|served| &mut served.feeds)
+            .map(|(connection, feed)| (*connection, &mut feed.site_status))
+    }
+
+    /// Whether stored records are being sent. A feed whose owner has stopped reading does not count.
+    pub fn is_sending_snapshot(&self, clock_ms: i64) -> bool {
+        self.snapshot_ms
+            .is_some_and(|ms| clock_ms - ms < BACKLOG_PAUSE_MS)
+            && (self.busy_feeds.iter())
+                .filter_map(|(site, connection)| self.sites.get(site)?.feeds.get(connection))
+                .any(ServedFeed::has_snapshot)
+    }
+
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
         for served in self.sites.values_mut() {
             served.feeds.remove(&connection);
@@ -256,9 +159,6 @@ impl SummaryServer {
         request: SummaryRequest,
     ) {
         let (site, connection) = key;
-        if context.config.summary_shadow.is_none() {
-            return context.count_drop("message_unknown");
-        }
         if let SummaryRequest::Subscribe {
             feed,
             partitions,
@@ -276,38 +176,27 @@ impl SummaryServer {
         match request {
             SummaryRequest::Watch { id, selector } => {
                 let times_ms = [selector.times_ms.start, selector.times_ms.end];
-                if feed.keys.count_watches() >= MAX_WATCHES
-                    || !times_ms
-                        .iter()
-                        .all(|time_ms| VALID_TIMES_MS.contains(time_ms))
-                {
+                if !(times_ms.iter()).all(|time_ms| VALID_TIMES_MS.contains(time_ms)) {
                     return context.reject_link(connection, "feed_refused");
                 }
                 feed.keys.add_watch(id, selector);
             }
             SummaryRequest::RequestPage { id } => feed.keys.request_page(id),
             SummaryRequest::Unwatch { id } => return feed.keys.remove_watch(id),
-            SummaryRequest::RequestVerdict(episode) => {
-                let mut positions = replicas.verdicts.find_logged(&episode).into_iter();
-                // Without an answer, the owner watches the episode.
-                if has_window(&context.links, connection, Priority::Backlog)
-                    && let Some(position) = positions.find(|position| position.log.site == site)
-                    && let Some(verdict) = context.logs.read_entry(position)
-                {
-                    let reply = FeedReply::Verdict(Priority::Backlog, verdict.into());
-                    context
-                        .links
-                        .send(connection, Message::FeedReply(site, reply));
-                }
-                return;
-            }
+            SummaryRequest::RequestVerdicts {
+                id,
+                episode,
+                priority,
+            } => feed.keys.request_verdicts(id, episode, priority),
             SummaryRequest::Subscribe { .. } | SummaryRequest::Unsubscribe => {
                 return drop(feeds.remove(&connection));
             }
         }
-        feed.send_page(context, replicas, key);
-        self.busy_feeds
-            .extend(feed.keys.has_requested_pages().then_some(key));
+        if feed.keys.count_requests() > MAX_WATCHES {
+            return context.reject_link(connection, "feed_refused");
+        }
+        feed.answer_request(context, replicas);
+        self.busy_feeds.extend(feed.has_work().then_some(key));
     }
 
     fn handle_subscription(
@@ -329,95 +218,105 @@ impl SummaryServer {
         let served = self.open_site(context, site);
         served.subscribers.clear();
         let continued = (served.feeds.remove(&connection)).filter(|feed| feed.id == id);
-        let mut feed = continued.unwrap_or_else(|| ServedFeed {
-            id,
-            partitions: Vec::new(),
-            counter_map: served.held.table.map_counters(&counters),
-            counters,
-            snapshots: Vec::new(),
-            queues: Default::default(),
-            is_reported_complete: false,
-            keys: KeyServer::default(),
+        let mut feed = continued.unwrap_or_else(|| {
+            send_partial_expiry(context, key, &Coverage::default());
+            ServedFeed::new(key, id, counters, &served.held)
         });
+        feed.keys.review_history(&context.logs);
         feed.set_partitions(partitions);
-        feed.report_completeness(context, replicas, &served.held, key);
+        feed.report_state(context, replicas, &served.held);
         served.feeds.insert(connection, feed);
         self.busy_feeds.insert(key);
+        context.request_reconciliation();
     }
 
-    /// Counts the `facts` of new entries of `site`, and queues them and the changes for their owners.
+    /// Counts the `facts` of new entries of `log`, and queues them and the changes for their owners.
     pub fn feed_facts(
         &mut self,
         context: &mut Context,
-        site: SiteId,
+        log: LogId,
         facts: &[Fact],
         priority: Priority,
         urgency: Urgency,
     ) {
-        let Some(served) = self.sites.get_mut(&site) else {
+        let Some(served) = self.sites.get_mut(&log.site).filter(|_| !facts.is_empty()) else {
             return;
         };
+        let is_backlog = (log.stream, priority) == (Stream::Evidence, Priority::Backlog);
+        let priority = match log.stream {
+            Stream::Flood => Priority::Backlog,
+            _ => priority,
+        };
         served.held.add_facts(facts, &mut self.updates);
-        served.queue_updates(&mut context.links, &mut self.updates, priority, urgency);
+        served.queue_updates(context, &mut self.updates, priority, urgency);
         for (entity_hash, posting) in split_postings(facts) {
             let partition = (entity_hash >> (u64::BITS - PARTITION_BITS)) as u16;
-            served.visit_subscribers(&mut context.links, partition, urgency, |feed| {
-                let feed_fact = |fact: &&Fact| feed.keys.feed_fact(&context.rules, fact, priority);
+            served.visit_subscribers(context, partition, urgency, |context, feed| {
+                if is_backlog {
+                    feed.report_backlog(&mut context.links);
+                }
+                let feed_fact = |fact: &&Fact| feed.keys.feed_fact(context, fact, priority);
                 posting.iter().filter(feed_fact).count() > 0
             });
         }
     }
 
-    pub fn handle_new_rules(&mut self, context: &Context) {
-        self.plan = None;
-        for site in Vec::from_iter(self.sites.keys().copied()) {
-            let plan = self.get_plan(context);
-            let served = self
-                .sites
-                .get_mut(&site)
-                .expect("the site was listed above");
-            served.held.set_plan(context, &plan);
-            for (connection, feed) in &mut served.feeds {
-                feed.counter_map = served.held.table.map_counters(&feed.counters);
-                // A record that was saturated under the former pack may now change again.
-                feed.restart_snapshot();
-                feed.keys.handle_new_rules(&context.rules);
-                self.busy_feeds.insert((site, *connection));
+    /// Sends a new verdict of `site` to the owners of `partition`, so that they need not decide.
+    pub fn feed_verdict(
+        &self,
+        links: &mut Links,
+        (site, partition): (SiteId, u16),
+        verdict: &[u8],
+        priority: Priority,
+    ) {
+        for (connection, feed) in self
+            .sites
+            .get(&site)
+            .iter()
+            .flat_map(|served| &served.feeds)
+        {
+            if feed.has_partition(partition) && has_window(links, *connection, priority) {
+                feed.send_reply(
+                    links,
+                    SummaryReply::Verdict(priority, verdict.to_vec().into()),
+                );
             }
         }
+    }
+
+    pub fn handle_new_rules(&mut self, context: &Context) {
+        self.plan = None;
+        let Some(plan) = (!self.sites.is_empty()).then(|| self.get_plan(context)) else {
+            return;
+        };
+        for served in self.sites.values_mut() {
+            served.held.set_plan(context, &plan);
+            (served.feeds.values_mut())
+                .for_each(|feed| feed.handle_new_rules(context, &served.held));
+        }
+        self.busy_feeds = self.iter_feeds().collect();
+    }
+
+    pub fn handle_revocation(&mut self) {
+        for feed in (self.sites.values_mut()).flat_map(|served| served.feeds.values_mut()) {
+            feed.keys.handle_revocation();
+        }
+        self.busy_feeds = self.iter_feeds().collect();
     }
 
     /// Sends the queued changes and facts of the feeds on `connection`. Returns whether there were any.
     pub fn flush_feeds(
         &mut self,
-        context: &mut Context,
-        replicas: &Replicas,
+        links: &mut Links,
         connection: ConnectionId,
         priority: Priority,
     ) -> bool {
         let mut has_sent = false;
         for (site, served) in &mut self.sites {
-            let Some(feed) = served.feeds.get_mut(&connection) else {
-                continue;
-            };
-            let key = (*site, connection);
-            while has_window(&context.links, connection, priority) {
-                let queue = &mut feed.queues[priority as usize];
-                let reply = feed.keys.poll_new_facts(priority).or_else(|| {
-                    let mut updates =
-                        queue.split_off(queue.len().saturating_sub(UPDATES_PER_MESSAGE));
-                    let batch = (!updates.is_empty())
-                        .then(|| feed.counter_map.encode_updates(&mut updates));
-                    Some(SummaryReply::Records(priority, batch?.into()))
-                });
-                let Some(reply) = reply else { break };
-                feed.send_reply(&mut context.links, key, reply);
-                has_sent = true;
-            }
-            feed.report_completeness(context, replicas, &served.held, key);
-            // An overflow of a queue starts such work.
-            if !feed.snapshots.is_empty() || feed.keys.has_requested_pages() {
-                self.busy_feeds.insert(key);
+            if let Some(feed) = served.feeds.get_mut(&connection) {
+                has_sent |= feed.flush_queues(links, priority);
+                // An overflow of a queue starts such work.
+                (self.busy_feeds).extend(feed.has_work().then_some((*site, connection)));
             }
         }
         has_sent
@@ -433,70 +332,72 @@ impl SummaryServer {
         advanced.is_some()
     }
 
-    /// Does one slice of work on the summaries of a site. Returns whether there was any.
-    pub fn run_site_slice(&mut self, context: &mut Context, replicas: &Replicas) -> bool {
-        self.sites.iter_mut().any(|(site, served)| {
-            let was_replaying = served.held.is_replaying();
-            let has_worked = served.held.run_slice(context, &mut self.updates);
-            served.queue_updates(
-                &mut context.links,
-                &mut self.updates,
-                Priority::Backlog,
-                Urgency::Routine,
-            );
-            for (connection, feed) in served.feeds.iter_mut().filter(|_| was_replaying) {
-                feed.report_completeness(context, replicas, &served.held, (*site, *connection));
-            }
-            has_worked
-        })
-    }
-
     fn advance_feed(
         &mut self,
         context: &mut Context,
         replicas: &mut Replicas,
         key: SubscriptionKey,
     ) -> bool {
-        const PAGES_PER_SLICE: usize = 8;
-        let served = self.sites.get_mut(&key.0);
-        let Some((feed, held)) = served
+        let Some((feed, held)) = (self.sites.get_mut(&key.0))
             .and_then(|served| Some((served.feeds.get_mut(&key.1)?, &served.held)))
-            .filter(|(feed, _)| !feed.snapshots.is_empty() || feed.keys.has_requested_pages())
+            .filter(|(feed, _)| feed.has_work())
         else {
             self.busy_feeds.remove(&key);
             return false;
         };
-        let pages = (0..PAGES_PER_SLICE).take_while(|_| feed.send_page(context, replicas, key));
-        let has_sent_page = pages.count() > 0;
-        if feed.snapshots.is_empty() || !has_window(&context.links, key.1, Priority::Backlog) {
-            return has_sent_page;
+        let has_sent = feed.run_slice(context, replicas, held);
+        if has_sent && feed.has_snapshot() {
+            self.snapshot_ms = Some(context.clock_ms);
         }
-        for reply in feed.advance_snapshot(held, replicas, key.0) {
-            feed.send_reply(&mut context.links, key, reply);
-        }
-        feed.report_completeness(context, replicas, held, key);
-        true
+        has_sent
     }
 
-    /// Expires and saves the summaries. A delegate keeps those of all its replicas, so that it can
-    /// take over as their server at once.
-    pub fn maintain_sites(&mut self, context: &mut Context, replicas: &Replicas) {
-        if context.config.summary_shadow.is_some() && is_delegate(context) {
-            for (site, _) in replicas.iter_replicas() {
+    /// Does one slice of work on the summaries of a site. Returns whether there was any.
+    pub fn run_site_slice(&mut self, context: &mut Context) -> bool {
+        self.sites.values_mut().any(|served| {
+            let has_worked = served.held.run_slice(context, &mut self.updates);
+            served.queue_updates(
+                context,
+                &mut self.updates,
+                Priority::Backlog,
+                Urgency::Routine,
+            );
+            has_worked
+        })
+    }
+
+    /// Keeps the summaries of every site that this node may have to serve, so that it can take over at
+    /// once, and tells the owners about changes of its state.
+    pub fn reconcile_sites(&mut self, context: &mut Context, replicas: &Replicas) {
+        for (site, _) in replicas.iter_replicas() {
+            if !self.has_site(*site) && (!context.is_own_site(*site) || serves_own_site(context)) {
                 self.open_site(context, *site);
             }
+        }
+        // A table ignores the facts of expired days, so it must learn at once that those have returned.
+        let first_day = get_first_retained_day(context);
+        if std::mem::replace(&mut self.first_day, first_day) > first_day {
+            (self.sites.values_mut()).for_each(|served| served.held.expire_days(context));
         }
         self.sites.retain(|site, served| {
             if replicas.get_replica(site).is_none() && served.feeds.is_empty() {
                 served.held.delete_files(context);
                 return false;
             }
-            served.held.expire_days(context);
-            served.held.save_if_due(context);
             for (connection, feed) in &mut served.feeds {
-                feed.report_completeness(context, replicas, &served.held, (*site, *connection));
+                feed.keys.review_history(&context.logs);
+                feed.report_state(context, replicas, &served.held);
+                (self.busy_feeds).extend(feed.has_work().then_some((*site, *connection)));
             }
             true
         });
+    }
+
+    /// Expires and saves the summaries.
+    pub fn maintain_sites(&mut self, context: &mut Context) {
+        for served in self.sites.values_mut() {
+            served.held.expire_days(context);
+            served.held.save_if_due(context);
+        }
     }
 }

@@ -7,39 +7,57 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{Episode, RuleId, RuleSet};
+use hmesh_correlate::{Episode, Key, RuleId, RuleSet};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
-use crate::wire::{EpisodePrefix, KeySelector, PageEnd, SummaryRequest};
+use crate::wire::{EpisodePrefix, KeySelector, PageEnd, Priority, SummaryRequest};
 
-/// The time for a claimed verdict to arrive and be checked.
-const VERDICT_TIMEOUT_MS: i64 = 2000;
-/// Bounds the work of one call, and the rate at which a handoff asks for old verdicts and facts.
-const MAX_DUE_WATCHES: usize = 16;
+/// The time for claimed verdicts or a first page to arrive, by [`Priority`]. The backlog channel also
+/// carries the stored records.
+const ANSWER_TIMEOUTS_MS: [i64; 2] = [2000, 10_000];
+/// The watches of one queue that await an answer. Further ones wait, so that a handoff or a storm
+/// requests verdicts and facts only as fast as they arrive.
+const MAX_UNANSWERED_WATCHES: usize = 256;
 
 /// The requests that the watches have caused, each for the feed of a site.
 pub type Requests = Vec<(SiteId, SummaryRequest)>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Scheduled,
+    /// This many sites have claimed a verdict, and have yet to send it.
+    AwaitingVerdicts(usize),
+    AwaitingFirstPage,
+    Running,
+}
+
+/// How much of one site's stored facts a watch has received on the present feed.
+#[derive(Clone, Copy, Default)]
+pub struct SiteProgress {
+    /// What followed the last page.
+    pub end: Option<PageEnd>,
+    /// The time of the oldest fact in the pages.
+    pub oldest_ms: Option<i64>,
+}
+
 pub struct Watch {
     id: u64,
     selector: KeySelector,
-    /// The sites that may have evidence, each with the end of its last page on the present feed.
-    pub sites: BTreeMap<SiteId, Option<PageEnd>>,
+    /// The sites that may have evidence.
+    pub sites: BTreeMap<SiteId, SiteProgress>,
     created_ms: i64,
-    /// `None` once the watch has started.
-    due_ms: Option<i64>,
-    has_requested_verdict: bool,
+    /// When a summary or a new fact last changed the candidate.
+    pub changed_ms: i64,
+    stage: Stage,
+    /// The end of `stage`, unless that is [`Stage::Running`].
+    deadline_ms: i64,
 }
 
 impl Watch {
     pub fn is_started(&self) -> bool {
-        self.due_ms.is_none()
-    }
-
-    /// Neither a storm of one rule nor a handoff delays the other watches.
-    fn get_queue(&self) -> (usize, RuleId) {
-        (self.selector.priority as usize, self.selector.key.rule)
+        matches!(self.stage, Stage::AwaitingFirstPage | Stage::Running)
     }
 
     fn build_request(&self, site: SiteId) -> (SiteId, SummaryRequest) {
@@ -48,24 +66,72 @@ impl Watch {
     }
 }
 
+/// The deadlines and ids of the watches of one rule and priority.
+#[derive(Default)]
+struct Queue {
+    scheduled: BTreeSet<(i64, u64)>,
+    unanswered: BTreeSet<(i64, u64)>,
+}
+
+impl Queue {
+    fn find_next(&self) -> Option<(i64, u64)> {
+        let has_room = self.unanswered.len() < MAX_UNANSWERED_WATCHES;
+        let scheduled = self.scheduled.first().filter(|_| has_room);
+        (self.unanswered.first().into_iter().chain(scheduled).min()).copied()
+    }
+}
+
+/// Neither a storm of one rule nor a handoff delays the other watches.
+#[derive(Default)]
+struct Queues(BTreeMap<(usize, RuleId), Queue>);
+
+impl Queues {
+    fn get_set(&mut self, watch: &Watch) -> Option<&mut BTreeSet<(i64, u64)>> {
+        let KeySelector { key, priority, .. } = &watch.selector;
+        let queue = self.0.entry((*priority as usize, key.rule)).or_default();
+        match watch.stage {
+            Stage::Scheduled => Some(&mut queue.scheduled),
+            Stage::AwaitingVerdicts(_) | Stage::AwaitingFirstPage => Some(&mut queue.unanswered),
+            Stage::Running => None,
+        }
+    }
+
+    fn remove_watch(&mut self, watch: &Watch) {
+        if let Some(set) = self.get_set(watch) {
+            set.remove(&(watch.deadline_ms, watch.id));
+        }
+    }
+
+    fn set_stage(&mut self, watch: &mut Watch, stage: Stage, deadline_ms: i64) {
+        self.remove_watch(watch);
+        (watch.stage, watch.deadline_ms) = (stage, deadline_ms);
+        if let Some(set) = self.get_set(watch) {
+            set.insert((deadline_ms, watch.id));
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Watches {
     pub requests: Requests,
-    /// The number of watches that have started.
+    /// The number of watches that have started since the caller last reset this.
     pub started_count: u64,
     watches: BTreeMap<Episode, Watch>,
     episodes: BTreeMap<u64, Episode>,
-    /// The due time and the id of each watch that has not started, by [`Watch::get_queue`].
-    schedules: BTreeMap<(usize, RuleId), BTreeSet<(i64, u64)>>,
+    queues: Queues,
     decided: BTreeSet<Episode>,
-    /// The episodes of which a site claims to have a verdict.
-    claims: FxHashMap<EpisodePrefix, SiteId>,
+    /// The sites that claim to have a verdict of an episode.
+    claims: FxHashMap<EpisodePrefix, SmallVec<[SiteId; 3]>>,
     last_id: u64,
 }
 
 impl Watches {
     pub fn get_watch(&self, episode: &Episode) -> Option<&Watch> {
         self.watches.get(episode)
+    }
+
+    pub fn count_watches(&self) -> usize {
+        self.watches.len()
     }
 
     pub fn is_decided(&self, episode: &Episode) -> bool {
@@ -76,7 +142,12 @@ impl Watches {
         /// Further claims are ignored, which costs only traffic.
         const MAX_CLAIMS: usize = 1 << 20;
         let room = MAX_CLAIMS.saturating_sub(self.claims.len());
-        (self.claims).extend(prefixes.into_iter().take(room).map(|prefix| (prefix, site)));
+        for prefix in prefixes.into_iter().take(room) {
+            let sites = self.claims.entry(prefix).or_default();
+            if sites.len() < sites.inline_size() && !sites.contains(&site) {
+                sites.push(site);
+            }
+        }
     }
 
     /// Watches `episode` with `selector` at `sites`, `wait_ms` after it first was a candidate.
@@ -86,6 +157,7 @@ impl Watches {
         sites: impl Iterator<Item = SiteId>,
         (clock_ms, wait_ms): (i64, i64),
     ) {
+        let priority = selector.priority;
         let watch = self.watches.entry(episode).or_insert_with_key(|episode| {
             self.last_id += 1;
             self.episodes.insert(self.last_id, episode.clone());
@@ -94,78 +166,122 @@ impl Watches {
                 selector,
                 sites: BTreeMap::new(),
                 created_ms: clock_ms,
-                due_ms: Some(i64::MAX),
-                has_requested_verdict: false,
+                changed_ms: clock_ms,
+                stage: Stage::Scheduled,
+                deadline_ms: i64::MAX,
             }
         });
         for site in sites {
             if let Entry::Vacant(entry) = watch.sites.entry(site) {
-                entry.insert(None);
+                entry.insert(SiteProgress::default());
                 (self.requests).extend(watch.is_started().then(|| watch.build_request(site)));
             }
         }
-        let due_ms = watch.created_ms + wait_ms;
-        if let Some(former_ms) = watch
-            .due_ms
-            .filter(|ms| due_ms < *ms && !watch.has_requested_verdict)
-        {
-            let schedule = self.schedules.entry(watch.get_queue()).or_default();
-            schedule.remove(&(former_ms, watch.id));
-            schedule.insert((due_ms, watch.id));
-            watch.due_ms = Some(due_ms);
+        watch.changed_ms = clock_ms;
+        if watch.stage == Stage::Scheduled {
+            if priority == Priority::Live {
+                self.queues.remove_watch(watch);
+                watch.selector.priority = priority;
+            }
+            let due_ms = watch.deadline_ms.min(watch.created_ms + wait_ms);
+            self.queues.set_stage(watch, Stage::Scheduled, due_ms);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
-        (self
-            .schedules
-            .values()
-            .filter_map(|schedule| Some(schedule.first()?.0)))
-        .min()
+        (self.queues.0.values())
+            .filter_map(|queue| Some(queue.find_next()?.0))
+            .min()
     }
 
-    /// Starts some of the due watches, or first asks for their claimed verdicts.
+    /// Advances the watches whose stage has ended.
     pub fn start_due_watches(&mut self, clock_ms: i64) {
-        for schedule in self.schedules.values_mut() {
-            let due = schedule.extract_if(..(clock_ms + 1, 0), |_| true);
-            for (_, id) in Vec::from_iter(due.take(MAX_DUE_WATCHES)) {
-                let episode = &self.episodes[&id];
-                let watch = self.watches.get_mut(episode).expect("an id has a watch");
-                let claim =
-                    (episode.get_id().first_chunk()).and_then(|prefix| self.claims.remove(prefix));
-                if let Some(site) = claim.filter(|_| !watch.has_requested_verdict) {
-                    watch.has_requested_verdict = true;
-                    schedule.insert((*watch.due_ms.insert(clock_ms + VERDICT_TIMEOUT_MS), id));
-                    self.requests
-                        .push((site, SummaryRequest::RequestVerdict(episode.clone())));
-                } else {
-                    watch.due_ms = None;
-                    self.started_count += 1;
-                    (self.requests)
-                        .extend(watch.sites.keys().map(|site| watch.build_request(*site)));
-                }
-            }
+        while let Some((_, id)) = (self.queues.0.values().filter_map(Queue::find_next))
+            .find(|(deadline_ms, _)| *deadline_ms <= clock_ms)
+        {
+            let episode = &self.episodes[&id];
+            let watch = self.watches.get_mut(episode).expect("an id has a watch");
+            let priority = watch.selector.priority;
+            let claimants = (episode.get_id().first_chunk())
+                .filter(|_| watch.stage == Stage::Scheduled)
+                .and_then(|prefix| self.claims.remove(prefix));
+            let stage = if let Some(sites) = claimants {
+                let episode = episode.clone();
+                let request = SummaryRequest::RequestVerdicts {
+                    id,
+                    episode,
+                    priority,
+                };
+                (self.requests).extend(sites.iter().map(|site| (*site, request.clone())));
+                Stage::AwaitingVerdicts(sites.len())
+            } else if watch.is_started() {
+                Stage::Running
+            } else {
+                let (alert_id, age_ms) =
+                    (hex::encode(episode.get_id()), clock_ms - watch.created_ms);
+                tracing::debug!(
+                    alert_id,
+                    age_ms,
+                    site_count = watch.sites.len(),
+                    "started a watch"
+                );
+                self.started_count += 1;
+                (self.requests).extend(watch.sites.keys().map(|site| watch.build_request(*site)));
+                Stage::AwaitingFirstPage
+            };
+            let deadline_ms = clock_ms + ANSWER_TIMEOUTS_MS[priority as usize];
+            self.queues.set_stage(watch, stage, deadline_ms);
         }
     }
 
-    /// Sends the started watches of `site` again, for a feed that has none.
+    /// Notes that a site has sent its claimed verdicts, none of which has ended the watch `id`.
+    pub fn handle_verdicts_end(&mut self, id: u64, clock_ms: i64) {
+        let watch = (self.episodes.get(&id)).and_then(|episode| self.watches.get_mut(episode));
+        if let Some(watch) = watch
+            && let Stage::AwaitingVerdicts(count @ 1..) = watch.stage
+        {
+            let deadline_ms = [watch.deadline_ms, clock_ms][usize::from(count == 1)];
+            (self.queues).set_stage(watch, Stage::AwaitingVerdicts(count - 1), deadline_ms);
+        }
+    }
+
+    /// Forgets what `site` has claimed on a feed that has ended.
+    pub fn remove_claims(&mut self, site: SiteId) {
+        self.claims.retain(|_, sites| {
+            sites.retain(|claimant| *claimant != site);
+            !sites.is_empty()
+        });
+    }
+
+    /// Sends the started watches of `site` again, so that they load their facts from the start.
     pub fn repeat_watches(&mut self, site: SiteId) {
-        self.claims.retain(|_, claimant| *claimant != site);
         for watch in self.watches.values_mut().filter(|watch| watch.is_started()) {
-            if let Some(end) = watch.sites.get_mut(&site) {
-                *end = None;
+            if let Some(progress) = watch.sites.get_mut(&site) {
+                *progress = SiteProgress::default();
                 self.requests.push(watch.build_request(site));
             }
         }
     }
 
-    pub fn handle_page(&mut self, site: SiteId, id: u64, end: PageEnd) {
-        let watch = (self.episodes.get(&id)).and_then(|episode| self.watches.get_mut(episode));
-        if let Some(state) = watch.and_then(|watch| watch.sites.get_mut(&site)) {
-            *state = Some(end);
-            let request = (site, SummaryRequest::RequestPage { id });
-            self.requests
-                .extend((end == PageEnd::Unfinished).then_some(request));
+    /// Records a page from `site`, and requests the next. Returns the episode of the watch `id`.
+    pub fn handle_page(&mut self, site: SiteId, id: u64, page: SiteProgress) -> Option<&Episode> {
+        let episode = self.episodes.get(&id)?;
+        let watch = (self.watches.get_mut(episode)).filter(|watch| watch.is_started())?;
+        *watch.sites.get_mut(&site)? = page;
+        self.queues.set_stage(watch, Stage::Running, i64::MAX);
+        let request = (site, SummaryRequest::RequestPage { id });
+        (self.requests).extend((page.end == Some(PageEnd::Unfinished)).then_some(request));
+        Some(episode)
+    }
+
+    pub fn record_new_fact(&mut self, key: &Key, clock_ms: i64) {
+        let build_bound = |window| Episode {
+            key: key.clone(),
+            window,
+            timespan_ms: 0,
+        };
+        for (_, watch) in (self.watches).range_mut(build_bound(i64::MIN)..build_bound(i64::MAX)) {
+            watch.changed_ms = clock_ms;
         }
     }
 
@@ -181,9 +297,8 @@ impl Watches {
         };
         let id = watch.id;
         self.episodes.remove(&id);
-        if let Some(due_ms) = watch.due_ms {
-            (self.schedules.entry(watch.get_queue()).or_default()).remove(&(due_ms, id));
-        } else {
+        self.queues.remove_watch(&watch);
+        if watch.is_started() {
             let sites = watch.sites.into_keys();
             (self.requests).extend(sites.map(|site| (site, SummaryRequest::Unwatch { id })));
         }
@@ -192,12 +307,8 @@ impl Watches {
     /// Forgets the watches and the decisions of the episodes that fail `is_kept`.
     pub fn retain_episodes(&mut self, is_kept: impl Fn(&Episode) -> bool) {
         self.decided.retain(&is_kept);
-        for episode in Vec::from_iter(
-            self.watches
-                .keys()
-                .filter(|episode| !is_kept(episode))
-                .cloned(),
-        ) {
+        let episodes = self.watches.keys().filter(|episode| !is_kept(episode));
+        for episode in Vec::from_iter(episodes.cloned()) {
             self.remove_watch(&episode);
         }
     }
@@ -211,7 +322,6 @@ impl Watches {
         });
         *self = Self {
             decided,
-            started_count: self.started_count,
             ..Self::default()
         };
     }

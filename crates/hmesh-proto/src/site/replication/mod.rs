@@ -79,8 +79,7 @@ impl Purpose {
             (Purpose::Handoff, _) => !to_dialler,
             // A vessel may hold the last copy of an alert that was decided ashore.
             (Purpose::Uplink, Stream::Notice) => true,
-            // Settlements never travel ashore: if the shore lost them, it also lost the evidence,
-            // and must evaluate that again.
+            // Receipts are logged ashore, so they travel only to the vessel.
             (Purpose::Uplink, _) => to_dialler == (stream == Stream::Settlement),
             (Purpose::Archive, _) => !to_dialler && stream.is_verdict(),
             (Purpose::Verdicts, _) => to_dialler && stream.is_verdict(),

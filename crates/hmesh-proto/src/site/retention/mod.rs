@@ -104,7 +104,7 @@ impl Retention {
         context.logs.history.expired_vessel_evidence = context.load_state(VESSEL_STATE_NAME);
         let (horizon_ms, horizon_removed_ms) = context.load_state(HORIZON_STATE_NAME);
         context.logs.history.horizon_ms = horizon_ms;
-        // Otherwise the entries that await deletion would count as unsettled until the first expiry pass.
+        // Otherwise the entries that await deletion would count as retained until the first expiry pass.
         let expiry_ms = get_expiry_ms(context);
         context.logs.extend_retention(expiry_ms);
         Retention {
@@ -185,7 +185,6 @@ impl Retention {
         self.confirmed_ms = confirmed_ms;
         context.logs.extend_retention(get_expiry_ms(context));
         replicas.extend_indexes(context, growth_ms.max(0) + step_ms.unwrap_or(0));
-        replicas.reload_settlements(context);
         replicator.restart_subscriptions(context);
     }
 
@@ -326,7 +325,6 @@ impl Retention {
         context: &mut Context,
         replicas: &mut Replicas,
         replicator: &Replicator,
-        ring: &mut RingOwner,
     ) {
         self.clocks.update_time(context);
         self.clocks.store_changes(context);
@@ -378,7 +376,6 @@ impl Retention {
             );
         }
         replicas.expire_facts(expiry_ms, floor_ms);
-        ring.expire_facts(expiry_ms);
         replicas.verdicts.retain_held(&context.logs.held);
         context.schedule_sync(REPLICA_SYNC_MS);
     }

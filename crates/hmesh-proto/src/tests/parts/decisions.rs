@@ -109,7 +109,7 @@ fn a_proof_waits_for_a_deferred_head_until_its_timeout() {
             advance_time(&mut context, HEAD_WAIT_MS);
         }
         server.answer_proof_requests(&mut context, &replicas);
-        let [Message::Proof { proof, .. }] = &take_messages(&mut context, owner)[..] else {
+        let [.., Message::Proof { proof, .. }] = &take_messages(&mut context, owner)[..] else {
             panic!("expected one proof")
         };
         assert_eq!(proof.iter_event_times().count(), expected_entry_count);

@@ -7,7 +7,6 @@ mod layers;
 mod lookups;
 mod replication;
 mod retention;
-mod ring;
 mod uplink;
 
 use std::ops::Range;

@@ -37,12 +37,7 @@ fn evidence_expires_and_an_undelivered_verdict_does_not() {
     for expected in [&[Stream::Verdict, Stream::Evidence][..], &[Stream::Verdict]] {
         advance_time(&mut context, 20 * DAY_MS);
         context.logs.evict_chunks(context.clock_ms);
-        retention.expire_data(
-            &mut context,
-            &mut replicas,
-            &Replicator::default(),
-            &mut Default::default(),
-        );
+        retention.expire_data(&mut context, &mut replicas, &Replicator::default());
         assert_eq!(
             Vec::from_iter(context.logs.held.iter_logs().map(|log| log.stream)),
             expected
@@ -59,8 +54,8 @@ fn subscriptions_list_a_deleted_log_for_at_most_a_retention_period() {
     let covered_counts = [(); 2].map(|()| {
         advance_time(&mut context, 15 * DAY_MS);
         context.logs.evict_chunks(context.clock_ms);
-        let (replicator, mut ring) = Default::default();
-        retention.expire_data(&mut context, &mut replicas, &replicator, &mut ring);
+        let replicator = Default::default();
+        retention.expire_data(&mut context, &mut replicas, &replicator);
         assert!(context.logs.held.is_empty());
         (context.logs.select_covered(context.identity.site, |_| true)).count_entries()
     });

@@ -19,8 +19,6 @@ impl Fleet {
     fn restart_with_slow_slices(&mut self) {
         HOSTS.iter().for_each(|&host| self.stop_host(host));
         for host in HOSTS {
-            // The messages of shadow mode would take slices that a real node gives to the rebuild.
-            self.hosts[host].config.summary_shadow = None;
             self.restart_host(host);
             self.get_mesh(host).set_min_backlog_pause(SLICE_PAUSE_MS);
         }

@@ -150,13 +150,13 @@ fn enable_saved_indexes(fleet: &mut Fleet) {
 }
 
 #[test]
-fn a_new_correlation_counts_settled_evidence_and_that_of_a_cut_off_vessel() {
+fn a_new_correlation_counts_old_evidence_and_that_of_a_cut_off_vessel() {
     let strict = format_count("strict", "login", 50);
     let mut fleet = start_fleet(&[LOGIN, &strict]);
     fleet.submit_logins(&[0, 2], "ring");
     fleet.submit_logins(&[0, 1], "site");
     fleet.submit_logins(&[0, 1, 0], "earlier");
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     fleet.network.isolated = [3, 4].into();
     fleet.publish_documents(&[LOGIN, &strict, &format_count("new", "login", 3)]);
     fleet.submit_logins(&[1], "ring");
@@ -309,14 +309,14 @@ fn owners_with_new_disks_decide_episodes_by_node_from_before_the_last_change() {
 }
 
 #[test]
-fn evidence_that_settled_under_a_losing_pack_is_evaluated_under_the_winning_one() {
+fn evidence_that_was_evaluated_under_a_losing_pack_is_evaluated_under_the_winning_one() {
     let count = format_count("count", "login", 3).replace("6h", "1m");
     let mut fleet = start_fleet(&[LOGIN, &count]);
     fleet.network.isolated = [3, 4].into();
     fleet.publish_documents(&[LOGIN, &count.replace("gte: 3", "gte: 9")]);
     fleet.publish_documents_at(3, &[LOGIN, &count.replace("title: t", "title: other")]);
     fleet.submit_logins(&[0, 2, 0], "target");
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, HOUR_MS);
     fleet.assert_alerts(0, &[]);
     fleet.network.isolated.clear();
@@ -377,7 +377,7 @@ fn a_longer_timespan_raises_only_retroactive_alerts_of_its_last_timespan() {
     for user in ["old", "recent"] {
         restart_fleet_after(&mut fleet, 12 * HOUR_MS);
         fleet.submit_logins(&[0, 1, 0], user);
-        fleet.run_for(SETTLEMENT_MS);
+        fleet.run_for(SWEEP_MS);
     }
     fleet.publish_documents(&[LOGIN, &count.replace("6h", "8h")]);
     fleet.assert_alerts(REPAIR_MS, &["count old", "count recent", "count recent"]);
@@ -392,12 +392,21 @@ fn a_longer_timespan_raises_only_retroactive_alerts_of_its_last_timespan() {
 }
 
 #[test]
-fn a_publication_loads_only_the_facts_of_rules_that_select_others() {
+fn a_publication_loads_only_the_facts_of_the_keys_that_may_cross() {
     let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 50)]);
     fleet.submit_logins(&[0, 2, 3], "target");
+    fleet.run_for(TIMELY_MS);
+    let other_ms = fleet.now.unix_ms;
+    fleet.submit_login(2, "other", other_ms, "machine");
     fleet.run_for(REPAIR_MS);
-    fleet.add_filter(2, |_, payload| {
-        assert!(!matches!(payload, Payload::Facts(..)));
+    fleet.add_filter(2, move |_, payload| {
+        if let Payload::Facts(_, facts) = payload {
+            assert!(
+                facts
+                    .iter()
+                    .all(|fact| fact.contribution.time_ms < other_ms)
+            );
+        }
         true
     });
     fleet.publish_documents(&[LOGIN, &format_count("count", "login", 3)]);

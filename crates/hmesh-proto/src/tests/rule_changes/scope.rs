@@ -147,7 +147,7 @@ fn an_index_that_was_rebuilt_during_a_rule_s_absence_keeps_the_rule_s_old_eviden
 }
 
 #[test]
-fn a_rule_that_returns_evaluates_the_settled_cross_site_episodes_of_its_absence() {
+fn a_rule_that_returns_evaluates_the_cross_site_episodes_of_its_absence() {
     let [strict, count] =
         [("strict", 50), ("count", 2)].map(|(name, limit)| format_count(name, "login", limit));
     for (absence_ms, expected) in [(DAY_MS, &["count user"][..]), (4 * DAY_MS, &[])] {
@@ -155,7 +155,7 @@ fn a_rule_that_returns_evaluates_the_settled_cross_site_episodes_of_its_absence(
         fleet.publish_documents(&[LOGIN, &strict, &count]);
         fleet.publish_documents(&[LOGIN, &strict]);
         fleet.submit_logins(&[0, 1], "user");
-        fleet.run_for(SETTLEMENT_MS);
+        fleet.run_for(SWEEP_MS);
         restart_fleet_after(&mut fleet, absence_ms);
         fleet.publish_documents(&[LOGIN, &strict, &count]);
         fleet.assert_alerts(REPAIR_MS, expected);
@@ -180,7 +180,7 @@ fn a_new_timespan_does_not_evaluate_the_time_since_an_earlier_rollback() {
     fleet.assert_alerts(REPAIR_MS, &[]);
 }
 
-/// Returns a fleet whose settled events of two days ago meet only the threshold of its last pack,
+/// Returns a fleet whose events of two days ago meet only the threshold of its last pack,
 /// and the time of the last one.
 fn start_fleet_with_lowered_threshold() -> (Fleet, i64) {
     let mut fleet = Fleet::start(&[("port", 3)]);
@@ -191,7 +191,7 @@ fn start_fleet_with_lowered_threshold() -> (Fleet, i64) {
         let machine = format!("machine-{host}");
         fleet.submit_login(host, "user", time_ms - host as i64, &machine);
     }
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, 2 * DAY_MS);
     fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
     fleet.assert_alerts(REPAIR_MS, &[]);
@@ -222,7 +222,7 @@ fn events_that_are_sent_again_after_a_change_raise_no_live_alert() {
 }
 
 #[test]
-fn a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts() {
+fn a_rollback_raises_no_alert_for_an_old_episode_of_two_hosts() {
     let strict = format_count("strict", "login", 50);
     let [high, low] = [10, 2].map(|threshold| format_count("count", "login", threshold));
     let mut fleet = Fleet::start(&[("port", 2)]);
@@ -373,7 +373,7 @@ fn publish_during_outage(correlations: &[&str]) -> Fleet {
             );
         }
     }
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, 2 * DAY_MS);
     for correlation in &correlations[1..] {
         fleet.publish_documents(&[LOGIN, ANY_ACTION, correlation]);
@@ -405,7 +405,7 @@ fn late_evidence_raises_the_old_episodes_that_an_earlier_version_has_too() {
 fn late_evidence_that_arrived_under_a_stricter_version_alerts_after_the_rollback() {
     let [middle, high] = [3, 50].map(|threshold| format_count("count", "login", threshold));
     let mut fleet = publish_during_outage(&[&middle, &high]);
-    fleet.assert_alerts(SETTLEMENT_MS, &["count shore-3", "count vessel-3"]);
+    fleet.assert_alerts(SWEEP_MS, &["count shore-3", "count vessel-3"]);
     restart_fleet_after(&mut fleet, DAY_MS);
     fleet.publish_documents(&[LOGIN, &middle]);
     fleet.assert_alerts_survive_wipes(&["count shore-3", "count split-3", "count vessel-3"]);
@@ -445,7 +445,7 @@ fn an_old_episode_alerts_when_one_of_its_events_first_arrives_after_the_change()
         fleet.submit_dated_logins(&hosts, user, time_ms);
     }
     fleet.publish_documents(&[LOGIN, &low]);
-    fleet.assert_alerts(SETTLEMENT_MS, &[]);
+    fleet.assert_alerts(SWEEP_MS, &[]);
     fleet.submit_login(1, "resent", time_ms, "machine-0");
     fleet.submit_login(2, "resent", time_ms + 1, "machine-2");
     fleet.submit_dated_logins(&[1], "site", time_ms + 1000);
@@ -475,7 +475,7 @@ fn a_cut_off_site_alerts_on_old_events_whether_they_are_new_or_sent_again() {
     for user in ["new", "resent"] {
         submit_logins(&mut fleet, [3, 4], user);
     }
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     fleet.network.isolated.clear();
     fleet.assert_alerts(REPAIR_MS, &["count new", "count resent"]);
     let alerts = fleet.collect_alerts();
@@ -511,26 +511,27 @@ fn a_restarted_ring_finds_an_episode_that_began_before_the_look_back_and_ended_w
     fleet.submit_logins(&[0], "user");
     restart_fleet_after(&mut fleet, 4 * HOUR_MS);
     fleet.submit_logins(&[2], "user");
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, 5 * HOUR_MS);
     fleet.publish_documents(&[LOGIN, &low]);
     fleet.assert_alerts(REPAIR_MS, &["count user"]);
     assert!(fleet.collect_alerts()[0].retroactive);
 }
 
+/// Its pack does not say which old episodes the former one had too, and those are required.
 #[test]
-fn a_new_rule_of_release_0_2_is_evaluated_only_from_its_look_back_on() {
+fn a_new_rule_of_release_0_2_raises_its_retained_episodes_as_retroactive() {
     let strict = format_count("strict", "login", 50);
     let mut fleet = Fleet::start(&[("vessel", 2), ("port", 1)]);
     fleet.publish_as_release_0_2(fleet.console, &[LOGIN, &strict]);
     fleet.submit_dated_logins(&[0, 1], "old", fleet.now.unix_ms - 2 * DAY_MS);
     fleet.submit_dated_logins(&[0, 1], "recent", fleet.now.unix_ms - HOUR_MS);
-    fleet.run_for(SETTLEMENT_MS);
+    fleet.run_for(SWEEP_MS);
     restart_fleet_after(&mut fleet, HOUR_MS);
     fleet.publish_as_release_0_2(
         fleet.console,
         &[LOGIN, &strict, &format_count("new", "login", 2)],
     );
-    fleet.assert_alerts(REPAIR_MS, &["new recent"]);
-    assert!(fleet.collect_alerts()[0].retroactive);
+    fleet.assert_alerts(REPAIR_MS, &["new old", "new recent"]);
+    assert!(fleet.collect_alerts().iter().all(|alert| alert.retroactive));
 }

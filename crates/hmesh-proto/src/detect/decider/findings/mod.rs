@@ -26,9 +26,10 @@ use super::repeats::poll_surplus_exclusion;
 use super::rule_changes::{MAX_READ_FACTS, decode_pack_id, select_sources};
 use super::search::{classify_sources, collect_gaps};
 use super::steps::Parts;
-use super::waits::{Decision, RANK_WAIT_MS, Sources, compute_rank_wait_ms, decide_or_wait};
+use super::waits::{Decision, Sources, compute_rank_wait_ms, decide_or_wait};
 use super::{READS_PER_SLICE, count_reads, evaluate_visible};
 use crate::log::Stream;
+use crate::timing::RANK_WAIT_MS;
 use crate::timing::{COPY_WAIT_MS, RECENT_EVENT_MS};
 
 /// Signing this many findings takes about 2 ms, which is all that they can add to an alert's step.
@@ -344,7 +345,7 @@ impl Decider {
 
     fn write_finding(&mut self, parts: &mut Parts<'_>, key: &CandidateKey, mut proving: Proving) {
         let (context, episode) = (&mut *parts.context, &key.1);
-        let mut body = self.build_verdict(context, parts.ring, key, &mut proving);
+        let mut body = self.build_verdict(context, parts.replicas, key, &mut proving);
         body.is_finding = true;
         let finding = body.sign(&context.credentials);
         context.counters.findings += 1;

@@ -167,11 +167,10 @@ impl FanOut<'_, '_> {
         required.extend(copies.map(|copy| SiteId(copy.source.site)));
         let mut sites = BTreeSet::new();
         if !rule.is_site_local_key(&query.key) {
-            let newest_ms = query.events.last().map_or(0, |event| event.time_ms);
             for site in context.directory.list_sites() {
                 if self.is_rule_new {
                     required.insert(site);
-                } else if !ring.has_loaded(site, &query.key, newest_ms)
+                } else if !ring.check_summaries(|summaries| summaries.is_feed_complete(site))
                     || ring.is_feed_relaying_backlog(context, site, BACKLOG_PAUSE_MS)
                     || is_site_lagging(context, site)
                 {
@@ -330,6 +329,8 @@ impl FanOut<'_, '_> {
         }
         let step = self.open_step(Destination::Search, true);
         let facts = self.load_facts(Some(site));
+        // A flood log that has begun since the last reconciliation must not look like a lost one.
+        (self.parts.origin.written_floods).record_open_log(self.parts.context);
         let unconfirmed =
             (self.parts.origin.written_floods).find_returned_event(facts.iter_flood_facts(node));
         let (context, task) = (&mut *self.parts.context, &mut *self.task);

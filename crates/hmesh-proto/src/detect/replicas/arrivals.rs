@@ -1,38 +1,30 @@
-//! When late contributions reached this node, for the explanation of the alerts that it decides.
+//! When late contributions reached this node, for the explanation of the alerts that use them.
 //! No decision depends on this, and a contribution that arrives on time costs no memory.
 
 use std::collections::BTreeMap;
 
 use hmesh_correlate::Fact;
 
-use super::candidate::{Decider, Tier};
+use super::Replicas;
 use crate::context::Context;
-use crate::fleet::ring::RingOwner;
-use crate::log::{ChunkId, Position, Proof};
+use crate::log::{ChunkId, Position};
 use crate::wire::Priority;
 
 /// Far above the mesh's latency plus a log shipper's usual batching.
 const LATE_THRESHOLD_MS: i64 = 60_000;
 /// About 400 KB.
 const MAX_ARRIVALS: usize = 4096;
-/// The bit set of contributions that may have arrived before, on time.
-const REPEAT_INDEX: usize = 2;
 
 #[derive(Default)]
 pub struct LateArrivals {
-    /// For each chunk and Unix second, the offsets that arrived: one bit set for each [`Priority`],
-    /// and one at [`REPEAT_INDEX`].
-    offsets: BTreeMap<(ChunkId, i64), [u64; 3]>,
+    /// For each chunk and Unix second, the offsets that arrived: one bit set for each [`Priority`].
+    offsets: BTreeMap<(ChunkId, i64), [u64; 2]>,
     /// Arrivals before this Unix time may have been evicted.
     evicted_before_ms: i64,
 }
 
 impl LateArrivals {
     pub fn record_arrival(&mut self, fact: &Fact, priority: Priority, unix_ms: i64) {
-        self.record_offset(fact, priority as usize, unix_ms);
-    }
-
-    fn record_offset(&mut self, fact: &Fact, set_index: usize, unix_ms: i64) {
         if unix_ms.saturating_sub(fact.contribution.time_ms) <= LATE_THRESHOLD_MS {
             return;
         }
@@ -41,7 +33,7 @@ impl LateArrivals {
         }
         let position = Position::from(fact.source);
         let offsets = self.offsets.entry((position.get_chunk(), unix_ms / 1000));
-        offsets.or_default()[set_index] |= 1 << position.get_offset();
+        offsets.or_default()[priority as usize] |= 1 << position.get_offset();
     }
 
     fn evict_older_half(&mut self) {
@@ -77,36 +69,16 @@ impl LateArrivals {
     }
 }
 
-impl Decider {
-    /// Records a contribution from a resumed feed, whose delay is unknown unless it has a record.
-    pub fn record_possible_repeat(&mut self, fact: &Fact, unix_ms: i64) {
-        self.late_arrivals
-            .record_offset(fact, REPEAT_INDEX, unix_ms);
-    }
-
-    /// Returns the value of [`hmesh_verdict::VerdictBody::delays_seconds`] for `proof`.
-    pub(super) fn list_delays(
+impl Replicas {
+    /// Returns by how many seconds the entry at `position`, whose event time is `time_ms`, reached this
+    /// node late: 0 if it was on time, and `None` if that is unknown.
+    pub fn get_delay_seconds(
         &self,
         context: &Context,
-        ring: &RingOwner,
-        tier: Tier,
-        partition: u16,
-        proof: &Proof,
-    ) -> Vec<Option<u32>> {
-        let subscribed_clock_ms = match tier {
-            Tier::Site => Some(0),
-            Tier::Ring => ring
-                .get_owner()
-                .and_then(|owner| owner.get_acquired_ms(partition)),
-        };
-        let elapsed_ms = subscribed_clock_ms.map_or(0, |clock_ms| context.clock_ms - clock_ms);
-        let arrivals = &self.late_arrivals;
-        proof
-            .iter_event_times()
-            .map(|(position, time_ms)| {
-                arrivals.get_delay_seconds(position, time_ms, context.unix_ms - elapsed_ms)
-            })
-            .collect()
+        (position, time_ms): (Position, i64),
+    ) -> Option<u32> {
+        let elapsed_ms = context.clock_ms - self.sites.get(&position.log.site)?.opened_ms;
+        (self.late_arrivals).get_delay_seconds(position, time_ms, context.unix_ms - elapsed_ms)
     }
 }
 

@@ -1,0 +1,96 @@
+//! The holder from which an owner takes the feed of one site.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hmesh_api::ConnectionId;
+use hmesh_identity::{NodeId, SiteId};
+use rand::Rng;
+
+use crate::context::Context;
+use crate::routing::{choose_link, is_current_holder, rank_holders, require_holder};
+
+/// A feed leaves a node that is no longer a holder at two reviews in a row.
+const MIRROR_REVIEW_MS: Range<i64> = 5000..25_000;
+/// The interval of the reviews for a live shore site. Its servers need not catch up, and a former one
+/// may be far from the root of its tree.
+const SERVER_REVIEW_MS: Range<i64> = 1000..4000;
+/// A feed leaves a holder that has been degraded for this long. A new feed loads all records again.
+const DEGRADED_TIMEOUT_MS: i64 = 1500;
+/// If all holders are degraded, a feed tries each of them once in this time.
+const DEGRADED_RETRY_MS: i64 = 300_000;
+
+#[derive(Default)]
+pub struct HolderChoice {
+    pub connection: Option<ConnectionId>,
+    /// When `connection` was chosen.
+    pub chosen_ms: i64,
+    review_ms: i64,
+    is_outdated: bool,
+    /// The holders that were degraded, each with the time at which it may be tried again.
+    degraded_holders: BTreeMap<NodeId, i64>,
+}
+
+impl HolderChoice {
+    /// Updates `connection`. `degraded_ms` is the time since which its holder has been degraded.
+    pub fn review_holder(&mut self, context: &mut Context, site: SiteId, degraded_ms: Option<i64>) {
+        let connection = match self.connection {
+            None => require_holder(context, site),
+            Some(current) => {
+                context.links.keep_link(current);
+                let is_degraded =
+                    degraded_ms.is_some_and(|ms| context.clock_ms - ms >= DEGRADED_TIMEOUT_MS);
+                (is_degraded.then(|| self.find_untried_holder(context, site, current)))
+                    .flatten()
+                    .or_else(|| self.find_successor(context, site, current))
+                    .or(Some(current))
+            }
+        };
+        if std::mem::replace(&mut self.connection, connection) != connection {
+            (self.chosen_ms, self.is_outdated) = (context.clock_ms, false);
+        }
+    }
+
+    fn find_untried_holder(
+        &mut self,
+        context: &mut Context,
+        site: SiteId,
+        current: ConnectionId,
+    ) -> Option<ConnectionId> {
+        let (node, clock_ms) = (context.links.get_peer(current)?.node, context.clock_ms);
+        (self.degraded_holders).retain(|_, retry_ms| *retry_ms > clock_ms);
+        (self.degraded_holders).insert(node, clock_ms + DEGRADED_RETRY_MS);
+        let mut holders = rank_holders(context, site);
+        holders.retain(|(node, _)| !self.degraded_holders.contains_key(node));
+        choose_link(context, holders)
+    }
+
+    /// A former holder stays synchronized for as long as it serves a feed. So leaving it can wait until
+    /// its successor has caught up, and the owners leave at different times.
+    fn find_successor(
+        &mut self,
+        context: &mut Context,
+        site: SiteId,
+        current: ConnectionId,
+    ) -> Option<ConnectionId> {
+        if (context.links.get(current)).is_some_and(|link| {
+            link.is_peer_exhausted
+                || link.is_peer_in_minority() && !is_current_holder(context, site, current)
+        }) {
+            return require_holder(context, site);
+        }
+        if context.clock_ms < self.review_ms {
+            return None;
+        }
+        let is_outdated = !is_current_holder(context, site, current);
+        if std::mem::replace(&mut self.is_outdated, is_outdated) && is_outdated {
+            return require_holder(context, site);
+        }
+        let review_ms = match context.directory.live_shore_sites.contains(&site) {
+            true => SERVER_REVIEW_MS,
+            false => MIRROR_REVIEW_MS,
+        };
+        self.review_ms = context.clock_ms + context.random.random_range(review_ms);
+        None
+    }
+}
