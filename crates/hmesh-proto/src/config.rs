@@ -7,6 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::Address;
 
+/// After the loss of any two disks, three archives remain, and no leaf has to stand in.
+const DEFAULT_ARCHIVE_COUNT: usize = 5;
+
+fn is_default_archive_count(archive_count: &usize) -> bool {
+    *archive_count == DEFAULT_ARCHIVE_COUNT
+}
+
 /// A node of the same site to contact at the start. It counts as enrolled until it is retired.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,9 +56,16 @@ pub struct MeshConfig {
     /// The longest time for which a gateway defers a 64-byte signature over the satellite.
     /// With 0, every record carries one.
     pub uplink_signature_interval_ms: u32,
-    /// Whether this process has outputs. It then needs its site's alerts, and its peers' announcements.
+    /// Whether this process has outputs. It then needs its site's alerts even as a leaf, and its peers' announcements.
     #[serde(skip)]
     pub has_outputs: bool,
+    /// Whether only a site's holders store its evidence. It is off until the simulator passes with it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_leaves: bool,
+    /// The number of archives in a site, at least three. All nodes of a site need the same value. Tests
+    /// lower it, so that small sites have leaves.
+    #[serde(skip_serializing_if = "is_default_archive_count")]
+    pub archive_count: usize,
 }
 
 impl Default for MeshConfig {
@@ -64,6 +78,8 @@ impl Default for MeshConfig {
             disk_budget_mib: None,
             uplink_signature_interval_ms: 8000,
             has_outputs: false,
+            has_leaves: false,
+            archive_count: DEFAULT_ARCHIVE_COUNT,
         }
     }
 }

@@ -7,7 +7,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Owners per ring partition, and sites that hold the logs of a site ashore.
 pub const REPLICA_COUNT: usize = 3;
 pub const TREE_FANOUT: usize = 8;
-const ARCHIVE_COUNT: usize = 5;
 const MEMBERS_PER_DELEGATE: usize = 16;
 
 /// Returns the sort key of `candidate` for `subject`; the lowest key wins.
@@ -21,12 +20,15 @@ pub fn compute_role_key(node: NodeId) -> u64 {
     compute_rank_key(u64::MAX, node.0)
 }
 
-/// Returns the archives among `enrolled` nodes and their budgets, in role order.
-pub fn choose_archives(enrolled: impl Iterator<Item = (NodeId, u32)>) -> Vec<(NodeId, u32)> {
+/// Returns the `archive_count` archives among `enrolled` nodes and their budgets, in role order.
+pub fn choose_archives(
+    enrolled: impl Iterator<Item = (NodeId, u32)>,
+    archive_count: usize,
+) -> Vec<(NodeId, u32)> {
     let mut nodes: Vec<_> = enrolled.collect();
     nodes
         .sort_by_cached_key(|(node, budget)| (std::cmp::Reverse(*budget), compute_role_key(*node)));
-    nodes.truncate(ARCHIVE_COUNT);
+    nodes.truncate(archive_count.max(REPLICA_COUNT));
     nodes
 }
 

@@ -40,11 +40,18 @@ pub fn is_dial_out(context: &Context) -> bool {
 /// Returns the members that this site offers to others.
 pub fn get_own_servers(context: &Context) -> &[NodeId] {
     let view = &context.membership.view;
-    if view.open.is_empty() && !is_dial_out(context) {
-        view.get_delegates()
-    } else {
-        view.get_servers()
+    match is_dial_out(context) {
+        true => &[],
+        false => &view.offered_servers,
     }
+}
+
+/// Returns the other complete holders of this site, in the order in which this node relies on them.
+pub fn list_complete_holders(context: &Context) -> Vec<NodeId> {
+    let (view, own_node) = (&context.membership.view, context.identity.node);
+    let mut holders = view.rank_core(own_node.0);
+    holders.retain(|node| *node != own_node && view.complete_holders.contains(node));
+    holders
 }
 
 /// Returns the ready archives of this site that keep everything, except this node: those that may refuse
@@ -54,6 +61,11 @@ pub fn partition_other_archives(context: &Context) -> (Vec<NodeId>, Vec<NodeId>)
     (view.archives.iter().copied())
         .filter(|node| *node != context.identity.node && view.get_ready().contains(node))
         .filter(|node| !context.membership.is_limited(*node))
+        .filter(|node| {
+            !context.config.has_leaves
+                || !context.membership.lacks_history(*node)
+                || context.membership.is_member_exhausted(*node)
+        })
         .partition(|node| context.membership.is_member_exhausted(*node))
 }
 
@@ -66,7 +78,11 @@ pub fn list_other_archives(context: &Context) -> Vec<NodeId> {
 /// Whether other sites get this site's old evidence from this node: as a server, as a gateway or its
 /// standby, or by an upload to a mirror. Archives have these roles if they can fill them.
 pub fn serves_history(context: &Context) -> bool {
-    get_role_index(context) < 2 || get_own_servers(context).contains(&context.identity.node)
+    let servers = match context.config.has_leaves {
+        true => context.membership.view.get_servers(),
+        false => get_own_servers(context),
+    };
+    get_role_index(context) < 2 || servers.contains(&context.identity.node)
 }
 
 pub fn list_member_peers(context: &Context, members: &[NodeId]) -> Vec<Peer> {
@@ -172,9 +188,25 @@ pub fn require_holder(context: &mut Context, site: SiteId) -> Option<ConnectionI
     choose_link(context, rank_holders(context, site))
 }
 
+/// Returns the members, this node among them, that have the most of this site's evidence.
+fn list_own_site_holders(context: &Context) -> Vec<NodeId> {
+    let (view, own_node) = (&context.membership.view, context.identity.node);
+    let complete_holders = list_complete_holders(context);
+    if context.logs.has_history_from(i64::MIN) || complete_holders.is_empty() && !context.is_leaf()
+    {
+        vec![own_node]
+    } else if complete_holders.is_empty() {
+        view.get_core().to_vec()
+    } else {
+        complete_holders
+    }
+}
+
 pub fn rank_holders(context: &Context, site: SiteId) -> Vec<Peer> {
     let subject = context.identity.node.0;
-    let mut holders = if context.is_own_site(site) {
+    let mut holders = if context.is_own_site(site) && context.config.has_leaves {
+        list_member_peers(context, &list_own_site_holders(context))
+    } else if context.is_own_site(site) {
         let archives = list_other_archives(context);
         let is_limited = context.membership.is_limited(context.identity.node);
         if context.membership.is_archive() && !is_limited || archives.is_empty() {

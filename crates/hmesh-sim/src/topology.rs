@@ -30,6 +30,10 @@ pub struct Topology {
     pub disk_budgets_mib: Vec<u32>,
     /// The retention period of each host at the start. Empty if all have the default.
     pub retentions_ms: Vec<i64>,
+    /// As [`MeshConfig::has_leaves`]. `HMESH_LEAVES` in the environment turns it on.
+    pub has_leaves: bool,
+    /// The number of archives in each site. A number in `HMESH_LEAVES` sets it.
+    pub archive_count: usize,
 }
 
 impl Topology {
@@ -49,6 +53,10 @@ impl Topology {
             delegated_nodes: BTreeSet::new(),
             disk_budgets_mib: Vec::new(),
             retentions_ms: Vec::new(),
+            has_leaves: std::env::var_os("HMESH_LEAVES").is_some(),
+            archive_count: (std::env::var("HMESH_LEAVES").ok())
+                .and_then(|count| count.parse().ok())
+                .unwrap_or(MeshConfig::default().archive_count),
         }
     }
 
@@ -195,6 +203,8 @@ impl Topology {
             // The half millisecond survives the rounding down.
             retention_days: (retention_ms as f64 + 0.5) / 86_400_000.0,
             disk_budget_mib: self.disk_budgets_mib.get(host).copied(),
+            has_leaves: self.has_leaves,
+            archive_count: self.archive_count,
             ..MeshConfig::default()
         }
     }

@@ -111,6 +111,17 @@ impl Context {
         submission
     }
 
+    /// Returns those of `positions` that this node holds, or need not hold because they have expired.
+    /// Returns `None` if it cannot store entries.
+    pub fn select_stored(&self, positions: &Coverage) -> Option<Coverage> {
+        (self.durability.failure.is_none() && !self.logs.history.is_exhausted).then(|| {
+            let (mut stored, mut missing) = (positions.clone(), positions.clone());
+            self.logs.retain_missing(&mut missing);
+            stored.subtract(&missing);
+            stored
+        })
+    }
+
     /// Whether no live peer could replace a damaged entry.
     fn is_sole_holder(&self) -> bool {
         (self.membership.view.alive.iter()).all(|node| *node == self.identity.node)

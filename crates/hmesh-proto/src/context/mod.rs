@@ -36,11 +36,11 @@ pub use self::site_status::{
 };
 use crate::config::MeshConfig;
 use crate::fleet::directory::Directory;
-use crate::link::{Link, Links};
-use crate::log::{Appended, Coverage, LogStore, Position, Stream};
+use crate::link::{Link, Links, is_dialled};
+use crate::log::{Appended, Coverage, Extent, LogStore, Position, Stream};
 use crate::site::membership::Membership;
 use crate::storage::Storage;
-use crate::wire::{Message, SiteMessage};
+use crate::wire::{Message, SiteMessage, TreeFilter};
 
 /// Something that higher parts must learn.
 pub enum Signal {
@@ -202,8 +202,37 @@ impl Context {
         self.is_expired(&self.identity) || self.logs.trust.is_revoked(&self.identity)
     }
 
-    /// Tells the member on `connection` this node's floor, unless it knows it.
-    pub fn announce_floor(&mut self, connection: ConnectionId) {
+    /// Whether this node takes only its own logs of its site's evidence.
+    pub fn is_leaf(&self) -> bool {
+        self.logs.history.extent == Extent::OwnLogs
+    }
+
+    /// Whether this node receives all verdicts and notices of its site.
+    pub fn lists_verdicts(&self) -> bool {
+        self.logs.history.extent == Extent::WholeSite || self.config.has_outputs
+    }
+
+    /// Whether this node has all entries of its own logs that its site could return after a lost disk.
+    pub fn has_own_logs(&self) -> bool {
+        self.membership.is_ready() && !self.logs.history.is_restoring_own_logs
+    }
+
+    /// Tells the member on `connection` this node's floor and filter, unless it knows them.
+    pub fn announce_filter(&mut self, connection: ConnectionId) {
+        // A child may take a leaf for a holder, and its entries must still reach the site.
+        let lowest_extent = match is_dialled(connection) {
+            true => Extent::OwnLogs,
+            false => Extent::Unarchived,
+        };
+        let filter = TreeFilter {
+            extent: self.logs.history.extent.max(lowest_extent),
+            needs_verdicts: self.config.has_outputs,
+        };
+        if let Some(link) = self.links.get_mut(connection)
+            && std::mem::replace(&mut link.announced_filter, filter) != filter
+        {
+            (self.links).send(connection, Message::Site(SiteMessage::Filter(filter)));
+        }
         let floor_ms = self.logs.history.floor_ms;
         if let Some(link) = self.links.get_mut(connection)
             && std::mem::replace(&mut link.announced_floor_ms, floor_ms) != floor_ms

@@ -432,6 +432,21 @@ impl<'a> Generator<'a> {
                 }))
             }
             3 => SiteMessage::RequestSummary,
+            4 if self.generate_value() => SiteMessage::Filter(crate::wire::TreeFilter {
+                extent: self.choose_value(&[
+                    crate::log::Extent::OwnLogs,
+                    crate::log::Extent::Unarchived,
+                    crate::log::Extent::WholeSite,
+                ]),
+                needs_verdicts: self.generate_value(),
+            }),
+            9 if self.generate_value() => SiteMessage::RequestArchived(self.generate_coverage()),
+            10 if self.generate_value() => SiteMessage::Archived {
+                held: self.generate_coverage(),
+                archived: self.generate_coverage(),
+                is_receiving_backlog: self.generate_value(),
+            },
+            16 if self.generate_value() => SiteMessage::Decided(self.generate_value()),
             4 => SiteMessage::Floor(self.generate_time()),
             5 => SiteMessage::RequestAddresses {
                 silent: self.generate_list(Self::generate_node),

@@ -53,12 +53,28 @@ pub struct Fleet {
     pub console: HostIndex,
     pub network: Network,
     pub now: Now,
+    has_leaves: bool,
+    archive_count: usize,
 }
 
 impl Fleet {
     /// Starts a console and sites of the given names and node counts, and waits until they connect.
     pub fn start(sites: &[(&str, usize)]) -> Fleet {
         let mut fleet = Fleet::create(sites);
+        fleet.start_hosts();
+        fleet
+    }
+
+    /// Like [`Fleet::create`], with three archives in each site. Its hosts from the fourth on are leaves.
+    pub fn create_with_leaves(sites: &[(&str, usize)]) -> Fleet {
+        let mut fleet = Fleet::create(sites);
+        (fleet.has_leaves, fleet.archive_count) = (true, crate::placement::REPLICA_COUNT);
+        fleet.configure_hosts();
+        fleet
+    }
+
+    pub fn start_with_leaves(sites: &[(&str, usize)]) -> Fleet {
+        let mut fleet = Fleet::create_with_leaves(sites);
         fleet.start_hosts();
         fleet
     }
@@ -100,6 +116,8 @@ impl Fleet {
             console: hosts.len() - 1,
             hosts,
             network: Network::default(),
+            has_leaves: std::env::var_os("HMESH_LEAVES").is_some(),
+            archive_count: MeshConfig::default().archive_count,
             now: Now {
                 monotonic_ms: 0,
                 unix_ms: START_MS,
@@ -118,6 +136,8 @@ impl Fleet {
 
     fn build_config(&self, host: HostIndex) -> MeshConfig {
         let mut config = MeshConfig {
+            has_leaves: self.has_leaves,
+            archive_count: self.archive_count,
             ..MeshConfig::default()
         };
         for peer in 0..self.console {

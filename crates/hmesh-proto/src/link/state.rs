@@ -132,6 +132,8 @@ pub struct Link {
     /// The peer keeps no evidence of other origins from before this time.
     pub peer_floor_ms: i64,
     pub announced_floor_ms: i64,
+    pub peer_filter: crate::wire::TreeFilter,
+    pub announced_filter: crate::wire::TreeFilter,
     /// Lengthens a parent's linger and reduces the backlog window. Set on tree links outside the site's core.
     pub is_peripheral: bool,
     /// The peer's last `Servers`.
@@ -191,6 +193,8 @@ impl Link {
             summary_cursor: 0,
             peer_floor_ms: i64::MIN,
             announced_floor_ms: i64::MIN,
+            peer_filter: Default::default(),
+            announced_filter: Default::default(),
             is_peripheral: false,
             servers: Vec::new(),
             is_peer_exhausted: false,

@@ -15,9 +15,24 @@ pub struct PartialExpiry {
     pub positions: super::Coverage,
 }
 
-/// Archives keep the whole retention period. Other nodes keep their own logs, and a recent part of
-/// the rest.
+/// The part of its site's logs that a node takes. A later variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Extent {
+    /// A leaf takes the logs that it has written, and the consoles' receipts.
+    OwnLogs,
+    /// A stand-in takes what is not yet known to be on three archives.
+    Unarchived,
+    #[default]
+    WholeSite,
+}
+
+/// Archives keep the whole retention period. Other nodes keep their own logs, and what their roles need.
 pub struct RetainedHistory {
+    pub extent: Extent,
+    /// The positions of this node's site that three archives have confirmed.
+    pub archived: super::Coverage,
+    /// Whether this leaf may lack entries of its own logs that its parent has yet to return.
+    pub is_restoring_own_logs: bool,
     /// Peers' evidence from before this time is deleted, and not asked for.
     pub floor_ms: i64,
     /// The node has every copy from this time on. It exceeds `floor_ms` until the archives have
@@ -57,6 +72,9 @@ impl RetainedHistory {
 impl Default for RetainedHistory {
     fn default() -> Self {
         RetainedHistory {
+            extent: Extent::WholeSite,
+            archived: Default::default(),
+            is_restoring_own_logs: false,
             floor_ms: i64::MIN,
             complete_ms: i64::MIN,
             is_exhausted: false,
@@ -101,6 +119,19 @@ impl super::LogStore {
             .iter()
             .filter(|(log, _)| log.stream.is_evidence())
             .collect()
+    }
+
+    /// Returns the archived positions that a stand-in is not sent. A chunk is sent from its start or not at all.
+    pub fn select_archived_chunks(&self, site: SiteId) -> super::Coverage {
+        let mut archived = self.history.archived.clone();
+        let mut unarchived = self.select_held(site, |_| true);
+        unarchived.subtract(&archived);
+        for (log, range) in unarchived.iter() {
+            for sequence in [range.start, range.end - 1] {
+                archived.remove(log, log.get_chunk_range(sequence));
+            }
+        }
+        archived
     }
 
     /// Returns the positions that were deleted or refused for their age, and are not asked for.

@@ -152,7 +152,7 @@ impl Mesh {
     /// Bulk work then pauses.
     pub fn record_preemption(&mut self, duration_ms: i64) {
         let membership = &self.context.membership;
-        self.bulk.backlog.pause_factor = match membership.is_in_core() || membership.is_archive() {
+        self.bulk.backlog.pause_factor = match membership.has_role() || membership.is_archive() {
             true => HOLDER_PAUSE_FACTOR,
             false => PERIPHERAL_PAUSE_FACTOR,
         };

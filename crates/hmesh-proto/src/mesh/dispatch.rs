@@ -15,12 +15,13 @@ use crate::fleet::{
 use crate::link::{Link, LinkKind, SubscriptionKey, is_dialled};
 use crate::log::{Coverage, Entries, PartialExpiry};
 use crate::site::backpressure::handle_held_request;
+use crate::site::flood_backup::handle_decided_request;
 use crate::site::lag::broadcast_lag;
 use crate::site::replication::{ExpiredArrivals, handle_page_request, send_partial_expiry};
 use crate::site::retention::{handle_receipt_request, handle_site_retentions};
 use crate::site::tree::{
-    broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
-    handle_summary_request, request_members,
+    broadcast_suspicion, handle_addresses_request, handle_archived_request, handle_members_hash,
+    handle_members_request, handle_summary_request, request_members,
 };
 use crate::wire::{Decoder, Fragment, Message, Priority, SiteMessage, SummaryReply, SyncMessage};
 
@@ -401,6 +402,33 @@ impl Mesh {
             SiteMessage::Floor(floor_ms) => {
                 self.replicator
                     .handle_floor(&mut self.context, connection, floor_ms)
+            }
+            SiteMessage::Filter(filter) => {
+                if let Some(link) = self.context.links.get_mut(connection) {
+                    link.peer_filter = filter;
+                }
+            }
+            SiteMessage::RequestArchived(positions) => {
+                handle_archived_request(&mut self.context, &self.replicator, connection, &positions)
+            }
+            SiteMessage::Archived {
+                held,
+                archived,
+                is_receiving_backlog,
+            } => {
+                self.tree.handle_archive_answer(peer.node, &held);
+                self.tree.handle_standby_answer(
+                    &mut self.context,
+                    connection,
+                    (&held, &archived),
+                    is_receiving_backlog,
+                )
+            }
+            SiteMessage::RequestDecided(episodes) => {
+                handle_decided_request(&mut self.context, &mut self.replicas, connection, &episodes)
+            }
+            SiteMessage::Decided(is_decided) => {
+                (self.backup_writer).handle_decided(is_decided, self.context.clock_ms)
             }
             SiteMessage::Summary(summary) => {
                 self.tree.handle_summary(&self.context, connection, summary)

@@ -214,9 +214,9 @@ impl Mesh {
             .map_or(0, |owner| owner.iter_partitions().count())
     }
 
-    /// Whether this node is ready, and outside its site's core.
+    /// Whether this node is ready, and neither a holder nor an owner.
     pub fn is_peripheral(&self) -> bool {
-        self.context.membership.is_ready() && !self.context.membership.is_in_core()
+        self.context.membership.is_ready() && !self.context.membership.has_role()
     }
 
     /// Returns this node's roles.
@@ -393,6 +393,7 @@ impl Mesh {
             ("storage_full", "1 while this node or its site's archives have no room for events", self.check_space().is_err().into()),
             ("storage_filling_seconds", "Time until this archive is full; 0 unless that is predicted", self.retention.predict_full_ms(&self.context).unwrap_or(0) as u64 / 1000),
             ("archive", "1 if this node keeps its site's logs for the whole retention period", self.context.membership.is_archive().into()),
+            ("leaf", "1 if this node keeps only its own logs, and leaves its site's to the holders", self.context.is_leaf().into()),
             ("history_complete", "1 if this node has all of its site's evidence that has not expired", self.context.logs.has_history_from(i64::MIN).into()),
             ("storage_failing", "1 while the disk refuses writes", self.context.durability.failure.is_some().into()),
         ]);

@@ -236,13 +236,7 @@ pub struct Backpressure {
 
 /// Tells an origin which of `positions` this node holds, or need not hold because they have expired.
 pub fn handle_held_request(context: &mut Context, connection: ConnectionId, positions: Coverage) {
-    let can_store = context.durability.failure.is_none() && !context.logs.history.is_exhausted;
-    let held = can_store.then(|| {
-        let (mut held, mut missing) = (positions.clone(), positions);
-        context.logs.retain_missing(&mut missing);
-        held.subtract(&missing);
-        held
-    });
+    let held = context.select_stored(&positions);
     (context.links).send(connection, Message::Site(SiteMessage::Held(held)));
 }
 

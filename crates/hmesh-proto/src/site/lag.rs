@@ -134,8 +134,14 @@ impl LagMonitor {
     pub fn reconcile_lag(&mut self, context: &mut Context, replicator: &Replicator) {
         self.update_report(context);
         self.update_lagging_links(context);
-        for trailer in std::mem::take(&mut context.membership.received_trailers) {
-            self.handle_report(context, trailer);
+        let trailers = std::mem::take(&mut context.membership.received_trailers);
+        if context.is_leaf() {
+            // It gets no member's evidence, so none can lag.
+            self.members.clear();
+        } else {
+            trailers
+                .into_iter()
+                .for_each(|trailer| self.handle_report(context, trailer));
         }
         let clock_ms = context.clock_ms;
         let overdue_ms = clock_ms - MAX_DELAY_MS - get_batch_delay_ms(context);

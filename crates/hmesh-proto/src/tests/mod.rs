@@ -21,6 +21,7 @@ mod handoffs;
 mod keys;
 mod large_sites;
 mod later_release;
+mod leaves;
 mod messages;
 mod monitoring;
 mod networks;

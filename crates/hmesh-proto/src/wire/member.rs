@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use hmesh_identity::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::log::Extent;
+
 /// Why a node ranks after the others for every role. A later variant ranks later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Demotion {
@@ -14,6 +16,25 @@ pub enum Demotion {
     Disk,
     /// It cannot connect to other sites.
     Route,
+}
+
+/// How much of its site's past evidence a node has. A later variant has more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HistoryState {
+    /// It is a leaf or a stand-in, and does not ask for the history.
+    #[default]
+    Partial,
+    Copying,
+    /// It has everything above its floor.
+    Complete,
+}
+
+/// Selects the logs that a node takes from a neighbour in the tree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TreeFilter {
+    pub extent: Extent,
+    /// Whether it needs the site's verdicts and notices even with [`Extent::OwnLogs`].
+    pub needs_verdicts: bool,
 }
 
 /// What a node says of itself. Only its budget can raise its rank.
@@ -33,6 +54,7 @@ pub struct MemberStatus {
     pub is_limited: bool,
     /// Whether the node has found its site's link to other sites congested.
     pub is_congested: bool,
+    pub history: HistoryState,
 }
 
 impl MemberStatus {
@@ -43,6 +65,11 @@ impl MemberStatus {
 
     pub fn is_slow(&self) -> bool {
         self.demotion == Some(Demotion::Slow)
+    }
+
+    /// Whether the node has all of its site's evidence that has not expired.
+    pub fn is_complete(&self) -> bool {
+        self.is_ready && self.history == HistoryState::Complete && !self.is_limited
     }
 
     pub fn can_serve(&self) -> bool {

@@ -223,6 +223,20 @@ pub enum SiteMessage {
     /// Asks for the sender's stored filters.
     RequestFilters,
     ReturnedFilters(Vec<super::EventFilter>),
+    /// Applies to the sender's next tree subscription on this connection.
+    Filter(super::TreeFilter),
+    /// Asks which of these positions the receiver holds, and which it knows to be on three archives.
+    RequestArchived(Coverage),
+    Archived {
+        /// Empty if the sender cannot store entries.
+        held: Coverage,
+        archived: Coverage,
+        /// Whether an announced backlog is arriving at the sender, which may have the rest.
+        is_receiving_backlog: bool,
+    },
+    /// Asks whether one of these episodes, whose keys flood the sender, has a verdict.
+    RequestDecided(Vec<hmesh_correlate::Episode>),
+    Decided(bool),
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

@@ -25,6 +25,9 @@ use crate::timing::{BACKLOG_PAUSE_MS, BATCH_INTERVAL_MS, RANK_WAIT_MS};
 
 /// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
+/// A leaf notices the loss of its holders within this time.
+const LEAF_WAIT_MS: i64 = 5000;
+const LEAF_RETRY_MS: i64 = 1000;
 /// In a storm, a rank waits a millisecond for each candidate of the rule, up to this long.
 const MAX_STORM_RANK_WAIT_MS: i64 = 5000;
 
@@ -124,6 +127,11 @@ impl Decider {
             .filter(|rule| rule.timespan_ms() == episode.timespan_ms)
             .filter(|_| *tier == Tier::Site || is_watched(parts.ring, episode))?
             .clone();
+        if *tier == Tier::Site && context.is_leaf() {
+            // The holders decide. If they have failed, this node may be a stand-in by then.
+            let end_ms = candidate.created_ms + LEAF_WAIT_MS + context.links.slack_ms;
+            return (clock_ms < end_ms).then(|| (State::Queued, Some(clock_ms + LEAF_RETRY_MS)));
+        }
         // A node replaces the core only by joining it.
         if *tier == Tier::Site
             && !context.membership.is_in_core()

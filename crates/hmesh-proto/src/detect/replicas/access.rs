@@ -67,6 +67,7 @@ impl Replicas {
     pub fn postpone_indexing(&mut self, context: &mut Context, change: &Appended) -> bool {
         let (id, logs) = (change.chunk, &mut context.logs);
         if !context.membership.is_ready()
+            && logs.history.extent == crate::log::Extent::WholeSite
             && id.log.site == context.identity.site
             && let Some(replica) = self.sites.get_mut(&id.log.site)
             && logs.read_chunk(id, |chunk| chunk.times.newest_ms)
@@ -78,6 +79,13 @@ impl Replicas {
             return true;
         }
         false
+    }
+
+    /// Builds the index of this node's site again, from the entries that it still holds.
+    pub fn rebuild_own_index(&mut self, context: &Context) {
+        if let Some(replica) = self.sites.get_mut(&context.identity.site) {
+            replica.start_rebuild(context, context.identity.site);
+        }
     }
 
     pub fn mark_needed(&mut self, site: SiteId, clock_ms: i64) {

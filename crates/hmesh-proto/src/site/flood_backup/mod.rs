@@ -14,7 +14,7 @@ use hmesh_identity::NodeId;
 
 pub use self::filters::{FilterMatch, FilterRecovery, FilterStore};
 pub use self::holder::BackupHolder;
-pub use self::writer::BackupWriter;
+pub use self::writer::{BackupWriter, handle_decided_request};
 use crate::context::Context;
 
 /// The interval between an origin's updates. With a holder's sync, it is below the 5 s of P4.

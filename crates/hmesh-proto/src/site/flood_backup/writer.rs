@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hmesh_api::ConnectionId;
-use hmesh_correlate::UnreleasedHandle;
+use hmesh_correlate::{Episode, UnreleasedHandle};
 use hmesh_identity::NodeId;
 use rand::Rng;
 
@@ -15,7 +15,7 @@ use crate::log::merkle::{Head, hash_leaves};
 use crate::log::{CHUNK_ENTRIES, ChunkId, LogId, Piece, Stream, encode_observation};
 use crate::placement::REPLICA_COUNT;
 use crate::site::origin::Origin;
-use crate::site::tree::require_member_link;
+use crate::site::tree::{require_member_link, select_parent};
 use crate::wire::{Encoder, Message, SiteMessage};
 
 /// A replaced backup ends after this time, in which the release or its successor reaches other disks.
@@ -26,6 +26,8 @@ const OBSOLETE_SLACK_BYTES: usize = 2048;
 const FULL_BACKUP_BYTES: usize = 256 << 10;
 /// One reconciliation sends a holder no further backup after this many bytes.
 const MAX_BURST_BYTES: usize = 1 << 20;
+const MAX_ASKED_EPISODES: usize = 16;
+const DECIDED_LIFETIME_MS: i64 = 8 * UPDATE_INTERVAL_MS;
 
 struct Backup {
     log: LogId,
@@ -46,6 +48,28 @@ pub struct BackupWriter {
     filters: FilterSender,
     holders: Vec<NodeId>,
     next_update_ms: i64,
+    /// Until this time, a leaf relies on its parent's answer that one of its floods has a verdict.
+    decided_until_ms: i64,
+}
+
+fn is_any_decided<'a>(
+    context: &Context,
+    replicas: &mut Replicas,
+    mut episodes: impl Iterator<Item = &'a Episode>,
+) -> bool {
+    (replicas.get_engine(&context.identity.site))
+        .is_some_and(|engine| episodes.any(|episode| engine.is_marked_decided(episode)))
+}
+
+/// Tells a leaf whether one of `episodes` has a verdict.
+pub fn handle_decided_request(
+    context: &mut Context,
+    replicas: &mut Replicas,
+    connection: ConnectionId,
+    episodes: &[Episode],
+) {
+    let is_decided = is_any_decided(context, replicas, episodes.iter().take(MAX_ASKED_EPISODES));
+    (context.links).send(connection, Message::Site(SiteMessage::Decided(is_decided)));
 }
 
 impl Backup {
@@ -120,12 +144,9 @@ impl BackupWriter {
             self.next_update_ms = context.clock_ms + UPDATE_INTERVAL_MS;
             self.update_backups(context, origin.take_new_unreleased());
             // A scanner floods every node and has an alert, and its floods must add no packets.
-            let has_alert = replicas
-                .get_engine(&context.identity.site)
-                .is_some_and(|engine| {
-                    (origin.iter_withholding_episodes())
-                        .any(|episode| engine.is_marked_decided(episode))
-                });
+            let has_alert = context.clock_ms < self.decided_until_ms
+                || is_any_decided(context, replicas, origin.iter_withholding_episodes());
+            self.request_decided(context, origin);
             (self.filters).add_events(context, std::mem::take(&mut origin.flooded), !has_alert);
         }
         if self.backups.is_empty() && self.replaced.is_empty() && self.filters.is_empty() {
@@ -149,6 +170,24 @@ impl BackupWriter {
                 context.links.send(*connection, Message::Site(message));
             }
         }
+    }
+
+    /// On a leaf, which gets no verdicts, asks the parent whether a flood has one.
+    fn request_decided(&self, context: &mut Context, origin: &Origin) {
+        if context.is_leaf()
+            && origin.is_withholding()
+            && self.decided_until_ms <= context.clock_ms + 2 * UPDATE_INTERVAL_MS
+            && let Some(connection) =
+                select_parent(context).and_then(|parent| require_member_link(context, parent))
+        {
+            let episodes = origin.iter_withholding_episodes().take(MAX_ASKED_EPISODES);
+            let request = SiteMessage::RequestDecided(episodes.cloned().collect());
+            context.links.send(connection, Message::Site(request));
+        }
+    }
+
+    pub fn handle_decided(&mut self, is_decided: bool, clock_ms: i64) {
+        self.decided_until_ms = clock_ms + i64::from(is_decided) * DECIDED_LIFETIME_MS;
     }
 
     /// Sends `holder` some of the entries that it lacks. Returns whether that was all.

@@ -72,7 +72,7 @@ impl Membership {
 
     pub(super) fn refresh_archives(&mut self) {
         let own = (self.credentials.identity().node, self.status.budget_mib);
-        let archives = choose_archives(self.list_budgets().chain([own]));
+        let archives = choose_archives(self.list_budgets().chain([own]), self.archive_count);
         let (_, third_mib) = archives[archives.len().min(REPLICA_COUNT) - 1];
         let required =
             &archives[..archives.partition_point(|(_, budget_mib)| *budget_mib >= third_mib)];

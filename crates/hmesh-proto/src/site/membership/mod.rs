@@ -16,6 +16,7 @@ mod awareness;
 mod clones;
 mod detector;
 mod exchange;
+mod holders;
 mod member;
 pub mod probe;
 mod roster;
@@ -35,7 +36,7 @@ use self::member::{Liveness, Member};
 use self::probe::{Demotion, MemberStatus};
 pub use self::slowness::{Hold, MIN_LATENESS_MS};
 use crate::config::MeshConfig;
-use crate::placement::{REPLICA_COUNT, TREE_FANOUT, compute_role_key, count_delegates, rank_nodes};
+use crate::placement::{REPLICA_COUNT, compute_role_key, count_delegates};
 
 /// Four times the largest supported site.
 const MAX_MEMBERS: usize = 4000;
@@ -81,6 +82,18 @@ pub struct View {
     pub archive_budget_mib: u32,
     /// Whether more than half of those archives are alive and full, or all of `open`.
     pub are_archives_full: bool,
+    /// The responsive members that take the site's evidence, in role order.
+    pub holders: Vec<NodeId>,
+    /// Those of `holders` that are neither archives nor servers, and rank among the first three.
+    pub stand_ins: Vec<NodeId>,
+    /// Those of `holders` that are ready and have all of the site's evidence that has not expired.
+    pub complete_holders: Vec<NodeId>,
+    /// The ready holders and the first three members, in role order.
+    core: Vec<NodeId>,
+    /// One for each of `core`.
+    core_tiers: Vec<holders::Tier>,
+    /// The servers that other sites are told of.
+    pub offered_servers: Vec<NodeId>,
 }
 
 impl View {
@@ -102,24 +115,6 @@ impl View {
             .open
             .partition_point(|node| delegates.contains(node) && self.archives.contains(node));
         &self.open[..delegate_count.max(REPLICA_COUNT).min(self.open.len())]
-    }
-
-    /// Returns the top of the tree, which includes the delegates. These nodes receive every head
-    /// at once, and rank first among the site's deciders.
-    pub fn get_core(&self) -> &[NodeId] {
-        &self.order[..count_delegates(self.enrolled_count)
-            .max(1 + TREE_FANOUT)
-            .min(self.order.len())]
-    }
-
-    /// Returns the ready members in their rank order for the key that has `key_hash`.
-    pub fn rank_deciders(&self, key_hash: u64) -> Vec<NodeId> {
-        let (core, others) = self
-            .get_ready()
-            .split_at(self.get_core().len().min(self.ready_count));
-        [core, others]
-            .map(|nodes| rank_nodes(key_hash, nodes.iter().copied()))
-            .concat()
     }
 
     /// Returns the live members if they are not more than half of the enrolled ones.
@@ -151,6 +146,8 @@ pub struct Membership {
     pub suspicion_count: u64,
     credentials: Credentials,
     advertised: Option<SocketAddr>,
+    has_leaves: bool,
+    archive_count: usize,
     members: BTreeMap<NodeId, Member>,
     /// Includes every member that is not settled, so that no periodic task reads all members.
     unsettled: BTreeSet<NodeId>,
@@ -209,6 +206,8 @@ impl Membership {
             advertised: config
                 .advertise
                 .filter(|address| !address.ip().is_unspecified()),
+            has_leaves: config.has_leaves,
+            archive_count: config.archive_count,
             credentials,
             unsettled: members.keys().copied().collect(),
             revision: 1,
@@ -250,7 +249,7 @@ impl Membership {
 
     /// Whether this node is in [`View::get_core`].
     pub fn is_in_core(&self) -> bool {
-        self.view.own_index < self.view.get_core().len()
+        (self.view.core).contains(&self.credentials.identity().node)
     }
 
     /// Makes this node eligible for roles, and tells every member.
@@ -562,6 +561,7 @@ impl Membership {
             ..View::default()
         };
         self.refresh_archives();
+        self.refresh_holders();
         self.refresh_enrolment();
         // No role at the top of the tree rests on another member's word.
         let first = Vec::from_iter(self.view.get_ready().iter().copied().take(FANOUT));

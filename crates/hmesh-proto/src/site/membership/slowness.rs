@@ -104,9 +104,14 @@ impl Membership {
     /// Whether others depend on this node, and the site has fewer than a third demoted as slow.
     fn may_demote_itself(&self) -> bool {
         let (view, node) = (&self.view, self.credentials.identity().node);
-        let holder_count = count_parents(view.order.len()).max(view.get_core().len());
+        let holder_count = match self.has_leaves {
+            true => 0,
+            false => count_parents(view.order.len()),
+        };
         view.slow_count < (view.order.len() / 3).clamp(1, MAX_DEMOTED_COUNT)
-            && (view.order[..holder_count].contains(&node) || view.get_servers().contains(&node))
+            && (view.order[..holder_count].contains(&node)
+                || self.has_role()
+                || view.get_servers().contains(&node))
     }
 
     /// Returns [`Demotion::Slow`] while this node must rank after the prompt members.

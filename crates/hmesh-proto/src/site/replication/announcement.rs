@@ -143,7 +143,7 @@ impl Replicator {
         announced.is_stalled = false;
         replicas.record_backlog(site, context.clock_ms);
         for (key, outbound) in self.outbound.range_mut(get_site_keys(site)) {
-            if key.1 != source && outbound.purpose == Purpose::Tree {
+            if key.1 != source && outbound.is_to_holder() {
                 outbound.unannounced.extend(positions.iter());
                 context.links.schedule_flush(key.1, Urgency::Routine);
             }

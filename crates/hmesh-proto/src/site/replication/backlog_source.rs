@@ -105,7 +105,10 @@ impl Replicator {
                 Some((source, offered)) if source != connection => offered,
                 _ => &nothing,
             };
-            if inbound.purpose == Purpose::Uplink || inbound.offer.omitted == *omitted {
+            // A leaf has no entries in common with the source.
+            let is_leaf = (self.outbound.get(&(site, *connection)))
+                .is_some_and(|outbound| outbound.leaf.is_some());
+            if is_leaf || inbound.purpose == Purpose::Uplink || inbound.offer.omitted == *omitted {
                 continue;
             }
             let mut restored = std::mem::replace(&mut inbound.offer.omitted, omitted.clone());
@@ -148,7 +151,7 @@ impl Replicator {
     ) {
         if let Some(outbound) = self.outbound.get_mut(&key) {
             outbound.restore_positions(key.0, positions, &context.logs);
-            self.apply_floor(context, key.1);
+            self.apply_filter(context, key.1);
             context
                 .links
                 .send(key.1, Message::Sync(key.0, SyncMessage::Restored));

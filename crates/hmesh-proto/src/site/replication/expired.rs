@@ -53,7 +53,7 @@ impl Replicator {
             withdrawn.extend(self.record_expired_refill(context, positions).iter());
         }
         for (key, outbound) in self.outbound.range_mut(get_site_keys(site)) {
-            if key.1 != source && outbound.purpose == Purpose::Tree {
+            if key.1 != source && outbound.is_to_holder() {
                 outbound.unannounced.subtract(&withdrawn);
                 send_expired_positions(context, *key, withdrawn.clone());
             }

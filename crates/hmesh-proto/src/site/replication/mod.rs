@@ -12,7 +12,7 @@ mod duplicate_verdicts;
 mod early_upload;
 mod expected;
 mod expired;
-mod floor;
+mod filter;
 mod outbound;
 mod partial_expiry;
 mod receive;
@@ -37,6 +37,7 @@ pub use self::backlog_backoff::{BACKOFF_DURATION_MS, BacklogBackoff};
 use self::backlog_source::{BacklogOffer, BacklogSource};
 pub use self::early_upload::EarlyUpload;
 use self::early_upload::LiveChanges;
+pub use self::filter::{find_leaf_filter, select_unneeded_positions};
 pub use self::outbound::Outbound;
 pub use self::partial_expiry::{
     EXPIRED_STATE_NAME, ExpiredArrivals, review_partial_expiries, send_partial_expiry,
@@ -142,6 +143,11 @@ impl Inbound {
         }
     }
 
+    /// Whether the server has sent the latest chunk of each of its active logs.
+    pub fn is_live(&self) -> bool {
+        self.caught_up[Priority::Live as usize]
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.caught_up == [true; 2] && self.offer.is_unrestricted()
     }
@@ -207,13 +213,16 @@ impl Replicator {
         (site, connection): SubscriptionKey,
         purpose: Purpose,
     ) {
+        let leaf =
+            (self.outbound.get(&(site, connection))).and_then(|outbound| outbound.leaf.as_ref());
         let mut covered = context.logs.select_covered(site, |log| {
             purpose.carries_stream(log.stream, is_dialled(connection))
+                && leaf.is_none_or(|leaf| leaf.may_hold_log(log))
         });
         let mut inbound = Inbound::new(purpose, context.clock_ms);
         let mut answer = None;
         if purpose == Purpose::Tree {
-            context.announce_floor(connection);
+            context.announce_filter(connection);
         }
         if purpose == Purpose::Uplink {
             if !is_dialled(connection) {
@@ -325,6 +334,7 @@ impl Replicator {
                     !is_dialled(connection),
                     site,
                     &covered,
+                    find_leaf_filter(context, connection, purpose, &covered),
                     &context.logs,
                 );
                 if outbound.is_satellite_upload() {
@@ -340,6 +350,7 @@ impl Replicator {
                         outbound.prioritize_chunk(*chunk);
                     }
                 }
+                let is_to_holder = outbound.is_to_holder();
                 self.outbound.insert(key, outbound);
                 context.links.schedule_flush(connection, Urgency::Immediate);
                 if !is_dialled(connection) {
@@ -358,10 +369,12 @@ impl Replicator {
                 }
                 if purpose == Purpose::Mirror && context.directory.is_vessel(site) {
                     self.expect_backlog(context, key, covered);
+                } else if purpose == Purpose::Tree && !is_to_holder {
+                    self.apply_filter(context, connection);
                 } else if purpose == Purpose::Tree {
                     self.send_refill_positions(context, key);
                     self.queue_missing_positions(context, key, &covered);
-                    self.apply_floor(context, connection);
+                    self.apply_filter(context, connection);
                     let mut missing: Coverage = (covered.iter_site(site))
                         .filter(|(log, _)| log.stream.is_evidence())
                         .collect();

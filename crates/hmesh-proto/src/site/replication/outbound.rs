@@ -7,6 +7,7 @@ use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
 use super::duplicate_verdicts::DuplicateVerdicts;
+use super::filter::LeafFilter;
 use super::urgent_upload::UrgentUpload;
 use super::verdict_queue::{VerdictClass, VerdictQueue};
 use super::verdict_relay::VerdictRelay;
@@ -95,6 +96,8 @@ pub struct Outbound {
     refilled_logs: BTreeSet<LogId>,
     pub is_caught_up: [bool; 2],
     to_dialler: bool,
+    /// Set if the peer is a leaf.
+    pub(super) leaf: Option<LeafFilter>,
     live: BTreeMap<ChunkId, PendingChunk>,
     /// The chunks of `live` that precede its other evidence.
     urgent: BTreeSet<ChunkId>,
@@ -161,10 +164,13 @@ impl Outbound {
         to_dialler: bool,
         site: SiteId,
         covered: &Coverage,
+        leaf: Option<LeafFilter>,
         logs: &LogStore,
     ) -> Self {
-        let mut missing =
-            logs.select_held(site, |log| purpose.carries_stream(log.stream, to_dialler));
+        let mut missing = logs.select_held(site, |log| {
+            purpose.carries_stream(log.stream, to_dialler)
+                && leaf.as_ref().is_none_or(|leaf| leaf.includes_log(log))
+        });
         missing.subtract(covered);
         // `covered` never has these, and the peer would refuse them.
         missing.subtract(&logs.revoked);
@@ -188,6 +194,7 @@ impl Outbound {
             refilled_logs: BTreeSet::new(),
             is_caught_up: [false; 2],
             to_dialler,
+            leaf,
             live: BTreeMap::new(),
             urgent: BTreeSet::new(),
             last_live_logs: [Stream::Evidence, Stream::Evidence, Stream::Flood]
@@ -212,6 +219,16 @@ impl Outbound {
             outbound.queue_head(chunk);
         }
         outbound
+    }
+
+    pub(super) fn carries_log(&self, log: LogId) -> bool {
+        self.purpose.carries_stream(log.stream, self.to_dialler)
+            && (self.leaf.as_ref()).is_none_or(|leaf| leaf.includes_log(log))
+    }
+
+    /// Whether the peer is a tree neighbour that takes other members' evidence.
+    pub fn is_to_holder(&self) -> bool {
+        self.purpose == Purpose::Tree && self.leaf.is_none()
     }
 
     /// Whether this is a gateway's subscription toward the shore.
@@ -364,9 +381,7 @@ impl Outbound {
     ) -> bool {
         let log = change.chunk.log;
         let range = change.chunk.get_range(change.offsets.clone());
-        if !self.purpose.carries_stream(log.stream, self.to_dialler)
-            || self.held_by_peer.contains_range(log, &range)
-        {
+        if !self.carries_log(log) || self.held_by_peer.contains_range(log, &range) {
             return false;
         }
         if change.is_new_log {
@@ -404,9 +419,7 @@ impl Outbound {
             return false;
         } else {
             // Newer entries will overtake live evidence that overflows into the backlog.
-            if (priority, self.purpose, log.stream)
-                == (Priority::Live, Purpose::Tree, Stream::Evidence)
-            {
+            if self.is_to_holder() && (priority, log.stream) == (Priority::Live, Stream::Evidence) {
                 self.unannounced.insert(log, range.clone());
             }
             self.backlog.insert(log, range);
@@ -435,7 +448,7 @@ impl Outbound {
         for (log, range) in positions.iter_site(site) {
             // Removing only `range` would let a peer split the ranges without limit.
             self.omitted.remove(log, 0..u64::MAX);
-            if self.purpose.carries_stream(log.stream, self.to_dialler) {
+            if self.carries_log(log) {
                 self.backlog
                     .extend(logs.held.intersect(log, range).map(|held| (log, held)));
             }
@@ -446,7 +459,7 @@ impl Outbound {
     /// Queues the held `positions` of `site`, which were revoked and are retained now.
     pub(super) fn queue_retained(&mut self, site: SiteId, positions: &Coverage) {
         for (log, range) in positions.iter_site(site) {
-            if self.purpose.carries_stream(log.stream, self.to_dialler) {
+            if self.carries_log(log) {
                 for logs in &mut self.unknown_logs {
                     logs.insert(log);
                 }
@@ -485,10 +498,7 @@ impl Outbound {
 
     /// Queues the head of `chunk` for the next message.
     pub fn queue_head(&mut self, chunk: ChunkId) {
-        if self
-            .purpose
-            .carries_stream(chunk.log.stream, self.to_dialler)
-        {
+        if self.carries_log(chunk.log) {
             self.queue_live(chunk, chunk.log.get_chunk_length(), true);
         }
     }

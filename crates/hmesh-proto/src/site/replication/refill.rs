@@ -156,7 +156,7 @@ impl Replicator {
         context.store_state(NEWEST_STATE_NAME, &self.refill_newest_ms);
         context.store_state(STATE_NAME, &self.refill_positions);
         for (key, outbound) in self.outbound.range(get_site_keys(site)) {
-            if key.1 != source && outbound.purpose == Purpose::Tree {
+            if key.1 != source && outbound.is_to_holder() {
                 self.send_refill_positions(context, *key);
             }
         }
@@ -219,7 +219,8 @@ impl Replicator {
     pub fn finish_complete_refill(&mut self, context: &mut Context) {
         let positions = &self.refill_positions;
         if !positions.is_empty()
-            && (is_complete(&context.logs, positions)
+            && (context.is_leaf()
+                || is_complete(&context.logs, positions)
                 || (self.refill_newest_ms).is_some_and(|ms| ms < get_oldest_needed_ms(context))
                 || is_remainder_revoked(&mut context.logs, positions))
         {

@@ -5,7 +5,7 @@ use hmesh_identity::SiteId;
 
 use super::Replicator;
 use super::expired::send_expired_positions;
-use super::floor::is_below_floor;
+use super::filter::is_below_floor;
 use super::outbound::{LiveAdmission, Outbound};
 use super::urgency::MIN_URGENT_LEVEL;
 use super::verdict_queue::VerdictClass;
@@ -157,6 +157,7 @@ impl Replicator {
             .range_mut(get_site_keys(change.chunk.log.site))
         {
             if Some(*connection) == source
+                || !outbound.carries_log(change.chunk.log)
                 || priority == Priority::Backlog
                     && outbound.purpose == Purpose::Tree
                     && is_below_floor(context, *connection, change.chunk)

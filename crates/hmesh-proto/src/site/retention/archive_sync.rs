@@ -95,7 +95,11 @@ impl Check {
 }
 
 /// Keeps a subscription with `archive`. Returns whether both directions have caught up.
-fn exchange_logs(context: &mut Context, replicator: &mut Replicator, archive: NodeId) -> bool {
+pub(super) fn exchange_logs(
+    context: &mut Context,
+    replicator: &mut Replicator,
+    archive: NodeId,
+) -> bool {
     let Some(connection) = require_member_link(context, archive) else {
         return false;
     };

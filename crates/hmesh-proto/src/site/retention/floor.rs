@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::CLOCK_MARGIN_MS;
 use super::archive_sync::ArchiveSync;
 use super::budget::{Budget, PRESSURE_PERCENT, get_share_bytes};
+use super::extent::ExtentSelector;
 use crate::context::{Context, get_longest_horizon_ms};
 use crate::detect::replicas::Replicas;
 use crate::log::Coverage;
@@ -70,6 +71,7 @@ pub struct Floor {
     role_start_ms: Option<i64>,
     was_exhausted: bool,
     pub(super) archive_sync: ArchiveSync,
+    extent: ExtentSelector,
 }
 
 /// Returns the confirmed time, or else the wall clock as far as peers' evidence supports it. That is
@@ -111,6 +113,9 @@ impl Floor {
             role_start_ms: None,
             was_exhausted: false,
             archive_sync: ArchiveSync::load(context),
+            extent: ExtentSelector::new(
+                stored.is_some_and(|stored| stored.complete_ms == i64::MIN),
+            ),
         }
     }
 
@@ -143,8 +148,11 @@ impl Floor {
             self.pressure_ms = i64::MIN;
         }
         // A node of an archive's size may be a server that has not been dialled again yet.
-        let may_be_server =
-            context.clock_ms < self.role_end_ms && context.membership.has_archive_budget();
+        let is_lingering = match context.config.has_leaves {
+            true => self.extent.is_lingering(context.clock_ms),
+            false => context.clock_ms < self.role_end_ms,
+        };
+        let may_be_server = is_lingering && context.membership.has_archive_budget();
         if context.membership.is_required_archive() || may_be_server {
             return false;
         }
@@ -196,6 +204,9 @@ impl Floor {
         let is_ready = context.membership.is_ready();
         if context.membership.is_required_archive() && is_ready {
             self.pressure_ms = i64::MIN;
+        }
+        if context.config.has_leaves {
+            return self.pressure_ms;
         }
         // A former mirror may hold the only copy ashore until it has handed that off.
         let has_role = is_ready && serves_history(context);
@@ -266,9 +277,11 @@ impl Floor {
         let is_ready = context.membership.is_ready();
         // A starting node that catches up with a neighbour gets nothing below that one's floor.
         let neighbours = replicator.find_inbound(context.identity.site, Purpose::Tree);
-        let neighbour_floor_ms = (neighbours.iter().filter(|_| !is_ready))
-            .filter_map(|connection| Some(context.links.get(*connection)?.peer_floor_ms))
-            .fold(i64::MIN, i64::max);
+        let neighbour_floor_ms = (neighbours
+            .iter()
+            .filter(|_| !is_ready && !context.config.has_leaves))
+        .filter_map(|connection| Some(context.links.get(*connection)?.peer_floor_ms))
+        .fold(i64::MIN, i64::max);
         let history = &mut context.logs.history;
         let has_regained_room = std::mem::replace(&mut self.was_exhausted, history.is_exhausted)
             && !history.is_exhausted;
@@ -283,12 +296,16 @@ impl Floor {
         }
         if is_lowered || has_regained_room {
             self.archive_sync.restart_backfill();
+            self.extent.restart_copy();
             replicator.restart_subscriptions(context);
         }
-        for connection in neighbours {
-            context.announce_floor(connection);
+        if context.config.has_leaves {
+            self.extent.reconcile_extent(context, replicas, replicator);
         }
-        if is_ready {
+        for connection in neighbours {
+            context.announce_filter(connection);
+        }
+        if is_ready && !context.config.has_leaves {
             self.exchange_with_archives(context, replicas, replicator);
         }
     }

@@ -6,8 +6,10 @@
 mod archive_sync;
 mod budget;
 mod delivery;
+mod extent;
 mod floor;
 mod peer_clocks;
+mod release;
 mod site_retentions;
 
 use hmesh_api::{ConnectionId, Problem, SubmitError};
@@ -18,6 +20,7 @@ use self::delivery::Deliveries;
 pub use self::delivery::handle_receipt_request;
 use self::floor::{Floor, MIN_KEPT_MS};
 use self::peer_clocks::PeerClocks;
+use self::release::EvidenceRelease;
 use self::site_retentions::PeerRetentions;
 pub use self::site_retentions::handle_site_retentions;
 use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
@@ -44,6 +47,7 @@ pub struct Retention {
     deliveries: Deliveries,
     budget: Budget,
     floor: Floor,
+    release: EvidenceRelease,
     /// Whether the budget has limited this node since its start. Otherwise only expiry has deleted verdicts.
     was_limited: bool,
     /// The retention period for which the subscriptions and the indexes are complete.
@@ -113,6 +117,7 @@ impl Retention {
             deliveries: Deliveries::default(),
             budget: Budget::default(),
             floor: Floor::load(context),
+            release: EvidenceRelease::load(context),
             was_limited: false,
             retention_ms: context.logs.history.retention_ms,
             confirmed_ms: context.logs.history.confirmed_ms.unwrap_or(0),
@@ -204,12 +209,16 @@ impl Retention {
         self.apply_longer_retention(context, replicas, replicator);
         review_partial_expiries(context);
         self.floor.reconcile_floor(context, replicas, replicator);
+        self.release.reconcile_role(context, replicas);
         if context.membership.is_ready() {
             self.was_limited |= self.floor.is_limited(context);
             if !context.membership.has_archive_budget() {
                 replicator.archive_mirrored_verdicts(context, replicas);
             }
-            if self.was_limited || !context.membership.has_archive_budget() {
+            if self.was_limited
+                || !context.membership.has_archive_budget()
+                || context.config.has_leaves && !context.logs.has_history_from(i64::MIN)
+            {
                 replicator.relay_verdicts(context);
             }
         }
@@ -336,7 +345,10 @@ impl Retention {
         let has_archives =
             !list_other_archives(context).is_empty() && !replicas.holds_other_sites();
         self.floor.store_floor(context);
-        let released_sites = self.list_released_sites(context, replicas);
+        let mut released_sites = self.list_released_sites(context, replicas);
+        if context.identity.role == Role::Node && self.release.prepare_expiry(context, replicas) {
+            released_sites.push(context.identity.site);
+        }
         context.logs.storage.set_floors(Floors {
             own_node: context.identity.node,
             replica_ms: floor_ms,

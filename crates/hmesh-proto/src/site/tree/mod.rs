@@ -4,12 +4,14 @@
 //! are reliable streams that begin with an exchange of coverage, so a changed tree repairs itself.
 //! The `repair` module covers the remaining losses.
 
+mod archived;
 mod members;
 mod repair;
 
 use hmesh_api::ConnectionId;
 use hmesh_identity::NodeId;
 
+pub use self::archived::handle_archived_request;
 pub use self::members::{
     broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
     request_members,
@@ -44,10 +46,13 @@ pub struct Tree {
     parent: Option<(NodeId, i64)>,
     lazy_peer: Option<LazyPeer>,
     roster_relay: members::RosterRelay,
+    archive_poll: archived::ArchivePoll,
     /// Since when grafts have waited for an announced backlog.
     graft_deferred_ms: Option<i64>,
     /// Whether this run has ever caught up with a ready peer. A node that started alone has not.
     has_synchronized: bool,
+    /// Whether it has also received that peer's backlog, for which a leaf does not wait.
+    has_restored_own_logs: bool,
     /// When a backlog last arrived.
     backlog_received_ms: i64,
     copying_until_ms: i64,
@@ -62,7 +67,7 @@ pub fn require_member_link(context: &mut Context, node: NodeId) -> Option<Connec
 
 /// Returns how long routine evidence may wait for a batch on its way to this node.
 pub fn get_batch_delay_ms(context: &Context) -> i64 {
-    i64::from(!context.membership.is_in_core()) * BATCH_INTERVAL_MS
+    i64::from(!context.config.has_leaves && !context.membership.is_in_core()) * BATCH_INTERVAL_MS
 }
 
 /// Slows the links toward children outside the core, which decide only if all of the core
@@ -100,6 +105,13 @@ fn pace_children(context: &mut Context, replicator: &mut Replicator) {
 /// A server outside the core takes a parent in it, so that its evidence waits for no batch.
 pub fn select_parent(context: &Context) -> Option<NodeId> {
     let (view, node) = (&context.membership.view, context.identity.node);
+    if context.config.has_leaves {
+        let parents = match context.is_leaf() {
+            true => view.rank_core(node.0),
+            false => view.order[..view.own_index.min(1)].to_vec(),
+        };
+        return parents.into_iter().find(|parent| *parent != node);
+    }
     if !context.membership.is_in_core() && view.get_servers().contains(&node) {
         return rank_nodes(node.0, view.get_core().iter().copied())
             .first()
@@ -118,7 +130,7 @@ fn find_absent_child(context: &Context, replicator: &Replicator) -> Option<NodeI
     let mut children = context
         .membership
         .view
-        .order
+        .holders
         .iter()
         .skip(1)
         .take(TREE_FANOUT);
@@ -137,13 +149,18 @@ fn iter_tree_subscriptions<'a>(
 
 fn has_caught_up_with_ready_peer(context: &Context, replicator: &Replicator) -> bool {
     iter_tree_subscriptions(context, replicator)
-        .any(|inbound| inbound.is_server_ready && inbound.is_caught_up())
+        .any(|inbound| inbound.is_server_ready && is_current(context, inbound))
+}
+
+/// Whether `inbound` has brought what this node needs to be ready. A leaf's backlog only restores its logs.
+fn is_current(context: &Context, inbound: &Inbound) -> bool {
+    inbound.is_caught_up() || context.is_leaf() && inbound.is_live()
 }
 
 /// Whether the site's index has all that the present tree subscriptions offered.
 pub fn is_index_current(context: &Context, replicas: &Replicas, replicator: &Replicator) -> bool {
     replicas.is_serving(context.identity.site)
-        && iter_tree_subscriptions(context, replicator).all(Inbound::is_caught_up)
+        && iter_tree_subscriptions(context, replicator).all(|inbound| is_current(context, inbound))
 }
 
 impl Tree {
@@ -182,7 +199,7 @@ impl Tree {
                 replicator.require_subscription(context, (site, connection), Purpose::Tree);
                 let is_leaf = replicator.iter_outbound(..).count() == 1;
                 if let Some(link) = context.links.get_mut(connection) {
-                    link.is_peripheral = is_leaf;
+                    link.is_peripheral = is_leaf && !context.config.has_leaves;
                 }
             } else if context.clock_ms - linked_ms >= SLOW_DIAL_MS {
                 context.membership.check_member(parent, true);
@@ -196,10 +213,17 @@ impl Tree {
         {
             replicator.require_subscription(context, (site, connection), Purpose::Tree);
         }
-        pace_children(context, replicator);
+        if !context.config.has_leaves {
+            pace_children(context, replicator);
+        }
+        self.archive_poll.poll_archives(context);
         self.roster_relay.send_changes(context, replicator);
         self.reconcile_lazy_peer(context, replicator);
         self.has_synchronized |= has_caught_up_with_ready_peer(context, replicator);
+        self.has_restored_own_logs |= iter_tree_subscriptions(context, replicator)
+            .any(|inbound| inbound.is_server_ready && inbound.is_caught_up());
+        context.logs.history.is_restoring_own_logs =
+            context.is_leaf() && !self.has_restored_own_logs;
         if !context.membership.is_ready() && self.has_caught_up(context, replicas, replicator) {
             tracing::info!("caught up with the site");
             context.membership.announce_ready();

@@ -1,20 +1,25 @@
 //! Plumtree's lazy repair.
 //!
 //! It covers a tree that is split by differing views, a relay that drops or alters entries, and
-//! damage on the local disk: each node compares summaries with one random peer, and grafts that
-//! peer into the tree for [`GRAFT_DURATION_MS`] if entries stay missing.
+//! damage on the local disk: each holder compares summaries with a random other one, and grafts that
+//! peer into the tree for [`GRAFT_DURATION_MS`] if entries stay missing. A leaf's lazy peer is the holder
+//! that would replace its parent. It grafts that one if its own entries do not arrive there.
 
 use hmesh_api::ConnectionId;
 use hmesh_identity::NodeId;
 use rand::seq::IndexedRandom;
 
+use super::archived::{is_peer_evidence, select_unarchived};
 use super::members::{compare_members, request_addresses};
 use super::{Tree, get_batch_delay_ms, require_member_link};
 use crate::context::Context;
+use crate::link::{get_site_keys, is_dialled};
 use crate::log::Coverage;
-use crate::site::replication::{BACKOFF_DURATION_MS, Replicator};
+use crate::site::replication::{
+    BACKOFF_DURATION_MS, Replicator, find_leaf_filter, select_unneeded_positions,
+};
 use crate::timing::BATCH_INTERVAL_MS;
-use crate::wire::{Message, Purpose, SiteMessage};
+use crate::wire::{Message, Priority, Purpose, SiteMessage};
 
 const SUMMARY_INTERVAL_MS: i64 = 2 * BATCH_INTERVAL_MS;
 /// Longer than the tree needs to replace a dead node; a shorter timeout causes constant grafts.
@@ -35,10 +40,16 @@ pub(super) struct LazyPeer {
     /// The same from later summaries. Their timeout starts when that of `missing` ends.
     newly_missing: Coverage,
     grafted_until_ms: i64,
+    /// What a leaf has last asked the peer about.
+    requested: Coverage,
+    /// The part of an earlier request that the peer lacked, with the time at which to push it.
+    undelivered: Option<(Coverage, i64)>,
+    is_push_due: bool,
 }
 
 /// Sends the signed positions of the logs that changed since the last summary on `connection`.
 pub fn handle_summary_request(context: &mut Context, connection: ConnectionId) {
+    let leaf = find_leaf_filter(context, connection, Purpose::Tree, &Coverage::default());
     let Some(link) = context.links.get_mut(connection) else {
         return;
     };
@@ -47,8 +58,9 @@ pub fn handle_summary_request(context: &mut Context, connection: ConnectionId) {
             .logs
             .select_changed(context.identity.site, &mut link.summary_cursor, |log| {
                 Purpose::Tree.carries_stream(log.stream, true)
+                    && leaf.as_ref().is_none_or(|leaf| leaf.includes_log(log))
             });
-    summary.subtract(&context.logs.select_below_floor(link.peer_floor_ms));
+    summary.subtract(&select_unneeded_positions(context, connection));
     context.logs.subtract_known_expired(&mut summary);
     if !summary.is_empty() {
         context
@@ -57,10 +69,61 @@ pub fn handle_summary_request(context: &mut Context, connection: ConnectionId) {
     }
 }
 
+/// Whether this node is sending a backlog to its parent.
+fn is_uploading_backlog(context: &Context, replicator: &Replicator) -> bool {
+    (replicator.iter_outbound(get_site_keys(context.identity.site))).any(|(key, outbound)| {
+        outbound.purpose == Purpose::Tree
+            && is_dialled(key.1)
+            && outbound.has_pending(Priority::Backlog)
+    })
+}
+
 impl Tree {
+    /// On a leaf, applies the answer to `RequestArchived` if the sender is the lazy peer.
+    pub fn handle_standby_answer(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        (held, archived): (&Coverage, &Coverage),
+        is_receiving_backlog: bool,
+    ) {
+        let Some(peer) =
+            (self.lazy_peer.as_mut()).filter(|peer| peer.connection == Some(connection))
+        else {
+            return;
+        };
+        let mut lacking = std::mem::take(&mut peer.requested);
+        let archived = lacking.select_common(archived);
+        context.logs.history.archived.extend(archived.iter());
+        lacking.subtract(held);
+        if let Some((undelivered, _)) =
+            (peer.undelivered).take_if(|(_, push_ms)| *push_ms <= context.clock_ms)
+        {
+            peer.is_push_due =
+                !is_receiving_backlog && !lacking.select_common(&undelivered).is_empty();
+        }
+        if peer.undelivered.is_none() && !lacking.is_empty() {
+            let push_ms =
+                context.clock_ms + PULL_TIMEOUT_MS + context.links.find_highest_slack_ms();
+            peer.undelivered = Some((lacking, push_ms));
+        }
+    }
+
     fn choose_lazy_peer(&mut self, context: &mut Context) -> Option<LazyPeer> {
         let view = &context.membership.view;
+        let parent = self.parent.map(|(parent, _)| parent);
+        let is_other = |node: &NodeId| *node != context.identity.node && Some(*node) != parent;
+        let standby = (context.is_leaf())
+            .then(|| {
+                view.rank_core(context.identity.node.0)
+                    .into_iter()
+                    .find(is_other)
+            })
+            .flatten();
         let kept = self.lazy_peer.take().filter(|peer| {
+            if let Some(standby) = standby {
+                return peer.node == standby;
+            }
             let is_busy = peer.missing.is_some() || peer.grafted_until_ms > context.clock_ms;
             let lifetime_ms = if is_busy {
                 3 * LAZY_PEER_LIFETIME_MS
@@ -69,11 +132,14 @@ impl Tree {
             };
             context.clock_ms - peer.chosen_ms < lifetime_ms
                 && context.membership.is_responsive(peer.node)
+                && view.holders.contains(&peer.node)
         });
         kept.or_else(|| {
-            let parent = self.parent.map(|(parent, _)| parent);
-            let drawn = view.order.choose_multiple(&mut context.random, 3).copied();
-            let node = drawn
+            let drawn = view
+                .holders
+                .choose_multiple(&mut context.random, 3)
+                .copied();
+            let node = (standby.into_iter().chain(drawn))
                 .filter(|node| *node != context.identity.node)
                 .min_by_key(|node| Some(*node) == parent)?;
             let chosen_ms = context.clock_ms;
@@ -86,6 +152,9 @@ impl Tree {
                 missing: None,
                 newly_missing: Coverage::default(),
                 grafted_until_ms: 0,
+                requested: Coverage::default(),
+                undelivered: None,
+                is_push_due: false,
             })
         })
     }
@@ -133,6 +202,10 @@ impl Tree {
                     peer.grafted_until_ms = context.clock_ms + GRAFT_DURATION_MS;
                 }
             }
+            if std::mem::take(&mut peer.is_push_due) && !is_uploading_backlog(context, replicator) {
+                context.counters.grafts += 1;
+                peer.grafted_until_ms = context.clock_ms + GRAFT_DURATION_MS;
+            }
             if peer.missing.is_none() && !peer.newly_missing.is_empty() {
                 let batch_delay_ms = get_batch_delay_ms(context);
                 let pull_ms =
@@ -151,11 +224,19 @@ impl Tree {
                 && context.membership.is_ready()
                 && !context.logs.history.is_exhausted
             {
-                context.announce_floor(connection);
+                context.announce_filter(connection);
                 peer.next_summary_ms = context.clock_ms + SUMMARY_INTERVAL_MS;
-                context
-                    .links
-                    .send(connection, Message::Site(SiteMessage::RequestSummary));
+                if context.is_leaf() {
+                    peer.requested =
+                        select_unarchived(context, |log| !is_peer_evidence(context, log));
+                    if !peer.requested.is_empty() {
+                        let request = SiteMessage::RequestArchived(peer.requested.clone());
+                        context.links.send(connection, Message::Site(request));
+                    }
+                }
+                if !context.is_leaf() || context.lists_verdicts() {
+                    (context.links).send(connection, Message::Site(SiteMessage::RequestSummary));
+                }
             }
         }
         self.lazy_peer = Some(peer);

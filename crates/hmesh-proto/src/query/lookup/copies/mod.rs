@@ -316,7 +316,7 @@ impl CopyFinder {
         let deleted_until_ms = parts.origin.get_deleted_until_ms();
         // A starting node may have yet to get its entries back.
         let is_indexed =
-            parts.replicas.is_indexed_from(site, start_ms) && parts.context.membership.is_ready();
+            parts.replicas.is_indexed_from(site, start_ms) && parts.context.has_own_logs();
         self.finish_step(parts, step, |context, task, _| {
             task.add_proof(context, positions);
             task.answer.is_partial |=

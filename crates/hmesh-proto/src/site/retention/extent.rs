@@ -1,0 +1,163 @@
+//! Promotion and demotion: how much of its site's logs a node takes, and when it has all of them.
+
+use hmesh_identity::NodeId;
+
+use super::archive_sync::exchange_logs;
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::link::is_dialled;
+use crate::log::Extent;
+use crate::placement::REPLICA_COUNT;
+use crate::routing::{
+    get_role_index, list_complete_holders, partition_other_archives, serves_history,
+};
+use crate::site::replication::Replicator;
+use crate::site::tree::is_index_current;
+use crate::wire::{HistoryState, Purpose};
+
+/// A node keeps the history for as long as it had its role, up to this time. A role often returns.
+pub(super) const ROLE_LINGER_MS: i64 = 120_000;
+/// It fetches the history only after it has had the role this long. While a site starts, many nodes
+/// have one briefly.
+const ROLE_DELAY_MS: i64 = 15_000;
+/// The leaves have chosen a holder that copies the history as their parent within this time.
+const ATTACHMENT_MS: i64 = 5000;
+
+#[derive(Default)]
+pub struct ExtentSelector {
+    /// Since when this node has been an archive or has served history, without a break.
+    role_start_ms: Option<i64>,
+    /// It keeps the history until this time even without a role.
+    role_end_ms: i64,
+    /// Since when it has been ready and has lacked history.
+    copy_start_ms: Option<i64>,
+    /// The holders that have supplied everything above the present floor.
+    finished_sources: Vec<NodeId>,
+}
+
+/// Whether a parent of this starting node may lack entries that this node has missed.
+fn has_incomplete_parent(context: &Context, replicator: &Replicator) -> bool {
+    let neighbours = replicator.find_inbound(context.identity.site, Purpose::Tree);
+    let parents = neighbours
+        .into_iter()
+        .filter(|connection| is_dialled(*connection));
+    parents
+        .filter_map(|connection| context.links.get(connection))
+        .any(|link| {
+            link.peer_filter.extent != Extent::WholeSite
+                || link.peer_floor_ms > context.logs.history.floor_ms
+                || (link.peer.as_ref()).is_some_and(|peer| {
+                    context.membership.view.get_ready().contains(&peer.node)
+                        && context.membership.lacks_history(peer.node)
+                })
+        })
+}
+
+impl ExtentSelector {
+    /// `had_history` says whether the node had the whole history when it stopped. It may have been a
+    /// server, which it is again only after another site has dialled it.
+    pub fn new(had_history: bool) -> Self {
+        ExtentSelector {
+            role_end_ms: i64::from(had_history) * ROLE_LINGER_MS,
+            ..Self::default()
+        }
+    }
+
+    pub fn is_lingering(&self, clock_ms: i64) -> bool {
+        clock_ms < self.role_end_ms
+    }
+
+    fn select_extent(&mut self, context: &Context) -> Extent {
+        let (membership, clock_ms) = (&context.membership, context.clock_ms);
+        let has_role =
+            membership.is_ready() && (membership.is_archive() || serves_history(context));
+        self.role_start_ms = has_role.then(|| self.role_start_ms.unwrap_or(clock_ms));
+        let role_duration_ms = self.role_start_ms.map_or(0, |start_ms| clock_ms - start_ms);
+        let is_role_lasting = role_duration_ms >= ROLE_DELAY_MS;
+        // After a heal, the holders of a minority would otherwise copy the history of the whole site.
+        if is_role_lasting && membership.view.has_responsive_majority {
+            self.role_end_ms =
+                (self.role_end_ms).max(clock_ms + role_duration_ms.min(ROLE_LINGER_MS));
+        }
+        if membership.is_archive() || is_role_lasting || self.is_lingering(clock_ms) {
+            Extent::WholeSite
+        } else if get_role_index(context) < REPLICA_COUNT || serves_history(context) {
+            Extent::Unarchived
+        } else {
+            Extent::OwnLogs
+        }
+    }
+
+    /// Makes the next copy of the history ask every source again.
+    pub fn restart_copy(&mut self) {
+        self.finished_sources.clear();
+        self.copy_start_ms = None;
+    }
+
+    /// Returns whether this node has all that the members in reach can supply.
+    fn continue_copy(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        replicator: &mut Replicator,
+    ) -> bool {
+        let start_ms = *self.copy_start_ms.get_or_insert(context.clock_ms);
+        let mut sources = list_complete_holders(context);
+        let has_complete_source = !sources.is_empty();
+        // An exhausted archive may have the only copy of the history.
+        sources.extend(partition_other_archives(context).0);
+        // One at a time, or each would send everything.
+        while let Some(&source) =
+            (sources.iter()).find(|node| !self.finished_sources.contains(node))
+        {
+            if !exchange_logs(context, replicator, source) {
+                return false;
+            }
+            self.finished_sources.push(source);
+        }
+        // Without a complete holder, the leaves send their logs.
+        has_complete_source
+            || context.clock_ms - start_ms >= ATTACHMENT_MS + context.links.slack_ms
+                && is_index_current(context, replicas, replicator)
+                && !replicator.is_any_evidence_in_transit()
+    }
+
+    /// Applies the extent that this node's roles need, and copies the history if that includes it.
+    pub fn reconcile_extent(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        replicator: &mut Replicator,
+    ) {
+        let extent = self.select_extent(context);
+        if std::mem::replace(&mut context.logs.history.extent, extent) != extent {
+            tracing::debug!(
+                ?extent,
+                "the extent of the site's logs on this node has changed"
+            );
+            self.restart_copy();
+            replicator.restart_tree_subscriptions(context);
+        }
+        let is_ready = context.membership.is_ready();
+        if extent != Extent::WholeSite || !is_ready && has_incomplete_parent(context, replicator) {
+            context.logs.history.complete_ms = i64::MAX;
+        }
+        let history = &context.logs.history;
+        if extent == Extent::WholeSite
+            && history.complete_ms > history.floor_ms
+            && is_ready
+            && !history.is_exhausted
+            && self.continue_copy(context, replicas, replicator)
+            && replicas.is_indexed(context.identity.site)
+        {
+            context.logs.history.complete_ms = context.logs.history.floor_ms;
+        }
+        let history = &context.logs.history;
+        let state = match extent {
+            Extent::OwnLogs | Extent::Unarchived => HistoryState::Partial,
+            Extent::WholeSite if history.complete_ms > history.floor_ms => HistoryState::Copying,
+            Extent::WholeSite => HistoryState::Complete,
+        };
+        context.membership.announce_history(state);
+    }
+}
