@@ -126,7 +126,21 @@ fn record_fixture() {
         let message = format!("Failed password for {user} from {PENDING_ADDRESS} port 4022 ssh2");
         format!("{event_time} crane-7 sshd[812]: {message}")
     }));
+    // This line has a mark, because release 0.1 dated it by its header.
+    lines.push(format!(
+        "2025-01-08T10:05:00Z fw CEF:0|Fortinet|Fortigate|v7|32002|system event login|7|FTNTFGTeventtime={} duser=kim src=192.0.2.8 act=login status=failed",
+        event_time.as_nanosecond()
+    ));
     fleet.get_client(NODE).post_events(&lines).unwrap();
+    wait_for_reply(
+        &fleet,
+        NODE,
+        &build_score_path("ten_failures", "192.0.2.8"),
+        &json!({"score": 61.0}),
+    );
+    for name in [NODE, "console"] {
+        wait_for_reply(&fleet, name, "/v1/findings", &json!({"findings": [{}, {}]}));
+    }
     // A declared host is a further field of the observation.
     let line =
         format!("{event_time} sshd[813]: Failed password for ops from 192.0.2.7 port 4023 ssh2");
@@ -152,6 +166,7 @@ fn record_fixture() {
     ];
     let alert_paths = [
         "/v1/alerts",
+        "/v1/findings",
         "/v1/incidents",
         "/v1/incidents?search=0.2.2",
         "/v1/status",

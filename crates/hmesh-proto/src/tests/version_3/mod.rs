@@ -1,4 +1,4 @@
-//! Release 0.3.0 wrote the files in this directory, with the harness's keys. Never rewrite them.
+//! Releases 0.3.0 and 0.3.2 wrote the files in this directory, with the harness's keys. Never rewrite them.
 
 use hmesh_verdict::Verdict;
 
@@ -16,5 +16,24 @@ fn a_stored_verdict_keeps_its_alert_id_and_its_signed_flag() {
     assert_eq!(
         (&*alert.id, alert.evidence.len(), alert.unverified_reason),
         ("9c5b100f849ec6cc48d6196c82e07113", 2, None)
+    );
+}
+
+#[test]
+fn a_stored_block_and_unblock_keep_their_values() {
+    let mut fleet = super::Fleet::start(&[("port", 1)]);
+    for record in [
+        &include_bytes!("block.record")[..],
+        include_bytes!("unblock.record"),
+    ] {
+        (fleet.apply_input(0, |mesh, now| mesh.submit_control(now, record))).unwrap();
+    }
+    let table = crate::BlockTable::new(fleet.get_mesh(0).read_blocks().unwrap());
+    let blocks = table.iter_blocks("source.ip", fleet.now.unix_ms);
+    let blocks =
+        blocks.map(|(value, record)| (value, &*record.list.reason, &*record.site_names[0]));
+    assert_eq!(
+        Vec::from_iter(blocks),
+        [("198.51.100.0/24", "scanner", "port")]
     );
 }
