@@ -83,6 +83,8 @@ pub enum IndexName {
     Site(SiteId),
     /// The evidence of the ring partitions that the node owns.
     Ring,
+    /// The summaries of those partitions that do not fit the memory.
+    Summaries,
 }
 
 /// The state of the disk, for decisions and metrics.

@@ -37,6 +37,13 @@ pub struct SiteConfig {
     pub seeds: Vec<Address>,
 }
 
+/// Enough for the 3 million records that an owner has after three weeks at the largest planned load.
+const DEFAULT_SUMMARY_MEMORY_MIB: f64 = 256.0;
+
+fn is_default_summary_memory(size_mib: &f64) -> bool {
+    *size_mib == DEFAULT_SUMMARY_MEMORY_MIB
+}
+
 /// Settings of one node or console.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -66,6 +73,10 @@ pub struct MeshConfig {
     /// lower it, so that small sites have leaves.
     #[serde(skip_serializing_if = "is_default_archive_count")]
     pub archive_count: usize,
+    /// The memory of a ring owner's summaries. A holder's take up to half as much. Beyond that, both use
+    /// the disk, and an owner's evaluations become slower.
+    #[serde(skip_serializing_if = "is_default_summary_memory")]
+    pub summary_memory_mib: f64,
 }
 
 impl Default for MeshConfig {
@@ -80,6 +91,7 @@ impl Default for MeshConfig {
             has_outputs: false,
             has_leaves: false,
             archive_count: DEFAULT_ARCHIVE_COUNT,
+            summary_memory_mib: DEFAULT_SUMMARY_MEMORY_MIB,
         }
     }
 }
@@ -95,6 +107,11 @@ impl MeshConfig {
     /// Returns the disk budget in bytes.
     pub fn get_disk_budget_bytes(&self) -> u64 {
         u64::from(self.disk_budget_mib.unwrap_or(u32::MAX)) << 20
+    }
+
+    /// Returns [`Self::summary_memory_mib`] in bytes.
+    pub fn get_summary_memory_bytes(&self) -> usize {
+        (self.summary_memory_mib * f64::from(1 << 20)) as usize
     }
 
     /// Returns the retention period in milliseconds.

@@ -205,6 +205,11 @@ impl Topology {
             disk_budget_mib: self.disk_budgets_mib.get(host).copied(),
             has_leaves: self.has_leaves,
             archive_count: self.archive_count,
+            // In one of four random fleets, the summaries spill and the watches are suspended all the time.
+            summary_memory_mib: match self.name_salt % 4 {
+                3 => 1.0 / 256.0,
+                _ => MeshConfig::default().summary_memory_mib,
+            },
             ..MeshConfig::default()
         }
     }

@@ -24,6 +24,11 @@ impl Engine {
         self.single_source_episodes.pop_first()
     }
 
+    /// Whether [`Self::poll_copied_episode`] or [`Self::poll_single_source_episode`] has yet to return `episode`.
+    pub fn has_queued_copies(&self, episode: &Episode) -> bool {
+        self.copied_episodes.contains(episode) || self.single_source_episodes.contains(episode)
+    }
+
     /// Queues `episode` for [`Self::poll_copied_episode`] if the last search of `partials` says so.
     pub(super) fn enqueue_if_copied(&mut self, episode: &Episode, partials: &mut Partials) {
         if std::mem::take(&mut partials.unmasked.has_single_source)

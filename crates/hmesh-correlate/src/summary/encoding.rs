@@ -1,11 +1,11 @@
-//! The bytes of summaries: on the wire, in a holder's files and old days, and in an owner's memory.
+//! The bytes of summaries: on the wire, in a holder's files, and in an owner's memory.
 //!
 //! All integers are varints.
 //!
 //! | unit | fields |
 //! | --- | --- |
 //! | batch | any number of records |
-//! | record | entity length × 2 + whether the day differs from the previous record's; that day; the entity; body length; body |
+//! | record | entity length × 4 + whether the generation differs from the previous record's × 2 + whether the day does; that day; that generation; the entity; body length; body |
 //! | body | entries in ascending order |
 //! | entry | difference of its counter × 8 + whether its slice differs × 4 + kind; that slice; content |
 //!
@@ -21,6 +21,14 @@ const FRACTION_KIND: u64 = 2;
 const SATURATED_KIND: u64 = 3;
 const SLICE_FLAG: u64 = 4;
 const COUNTER_SHIFT: u32 = 3;
+
+/// Names one of the records that a holder has of an entity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Period {
+    pub day: i32,
+    /// Records of different generations count disjoint facts. A record with a day starts from 0.
+    pub generation: u32,
+}
 
 #[inline]
 fn put_varint(mut number: u64, output: &mut Vec<u8>) {
@@ -38,10 +46,10 @@ fn take_varint(input: &mut &[u8]) -> Option<u64> {
     Some(number)
 }
 
-/// Appends the body of `record`.
-pub(super) fn put_body(record: &Record, output: &mut Vec<u8>) {
+/// Appends the body of the sorted `entries`.
+pub(super) fn put_body(entries: &[Entry], output: &mut Vec<u8>) {
     let (mut counter, mut slice) = (0, Slice::WHOLE_DAY);
-    for entry in &record.0 {
+    for entry in entries {
         let (kind, number) = match entry.content.get_amount() {
             None => (VALUE_KIND, entry.content.get_value()),
             Some(f64::INFINITY) => (SATURATED_KIND, None),
@@ -101,7 +109,7 @@ pub(super) fn visit_entries(mut body: &[u8], mut visit: impl FnMut(Entry)) -> Op
 #[derive(Default)]
 pub(super) struct BatchWriter {
     pub output: Vec<u8>,
-    day: Option<i32>,
+    period: Option<Period>,
     body: Vec<u8>,
 }
 
@@ -115,43 +123,50 @@ impl BatchWriter {
     }
 
     /// Skips an empty `record`.
-    pub fn put_record(&mut self, day: i32, entity: &[u8], record: &Record) {
+    pub fn put_record(&mut self, period: Period, entity: &[u8], record: &Record) {
         if record.0.is_empty() {
             return;
         }
-        let has_day = self.day.replace(day) != Some(day);
-        put_varint(
-            2 * entity.len() as u64 + u64::from(has_day),
-            &mut self.output,
-        );
-        if has_day {
-            put_varint(day.cast_unsigned().into(), &mut self.output);
+        let previous = (self.period.replace(period)).filter(|previous| previous.day == period.day);
+        let has_generation =
+            previous.map_or(0, |previous| previous.generation) != period.generation;
+        let flags = 2 * u64::from(has_generation) + u64::from(previous.is_none());
+        put_varint(4 * entity.len() as u64 + flags, &mut self.output);
+        if previous.is_none() {
+            put_varint(period.day.cast_unsigned().into(), &mut self.output);
+        }
+        if has_generation {
+            put_varint(period.generation.into(), &mut self.output);
         }
         self.output.extend_from_slice(entity);
         self.body.clear();
-        put_body(record, &mut self.body);
+        put_body(&record.0, &mut self.body);
         put_varint(self.body.len() as u64, &mut self.output);
         self.output.extend_from_slice(&self.body);
     }
 }
 
-/// Visits the day, the entity and the body of each record of `batch`. Returns `None` at the first
+/// Visits the period, the entity and the body of each record of `batch`. Returns `None` at the first
 /// malformed one, or when `visit` does.
 pub(super) fn visit_records(
     mut batch: &[u8],
-    mut visit: impl FnMut(i32, &[u8], &[u8]) -> Option<()>,
+    mut visit: impl FnMut(Period, &[u8], &[u8]) -> Option<()>,
 ) -> Option<()> {
-    let mut day = None;
+    let mut period = None;
     while !batch.is_empty() {
         let header = take_varint(&mut batch)?;
-        if header % 2 == 1 {
-            day = Some(u32::try_from(take_varint(&mut batch)?).ok()?.cast_signed());
+        if header & 1 != 0 {
+            let day = u32::try_from(take_varint(&mut batch)?).ok()?.cast_signed();
+            period = Some(Period { day, generation: 0 });
         }
-        let entity_length = usize::try_from(header / 2).ok();
+        if header & 2 != 0 {
+            period.as_mut()?.generation = take_varint(&mut batch)?.try_into().ok()?;
+        }
+        let entity_length = usize::try_from(header / 4).ok();
         let entity =
             batch.split_off(..entity_length.filter(|length| *length <= MAX_ENTITY_BYTES)?)?;
         let body_length = take_varint(&mut batch)?.try_into().ok()?;
-        visit(day?, entity, batch.split_off(..body_length)?)?;
+        visit(period?, entity, batch.split_off(..body_length)?)?;
     }
     Some(())
 }

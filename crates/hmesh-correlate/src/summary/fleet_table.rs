@@ -1,7 +1,7 @@
 //! An owner's summaries of all sites, and the candidates in them.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,18 +9,24 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::bound::{Bound, Item, compute_share};
-use super::encoding::{put_body, visit_entries, visit_records};
+use super::encoding::{visit_entries, visit_records};
 use super::plan::{StageBound, SummaryPlan};
-use super::record::{Content, Entry, Record, get_day};
-use crate::{CompactBytes, Episode, Key, PARTITION_BITS, hash_entity};
+use super::record::{Content, Entry, Record, Slice, get_day};
+use super::record_store::{
+    FeedRecord, PartLevels, RecordId, RecordStore, get_shard, iter_levels, visit_parts,
+    visit_selected,
+};
+use crate::{CompactBytes, Episode, EvidenceIndex, Key, hash_entity};
 
-/// A partition has `2^SHARD_BITS` hash maps, so that growing or sweeping one takes about a millisecond.
-const SHARD_BITS: u32 = 5;
+/// A queued change takes about 100 bytes, so with this much of the memory limit for each they add a tenth.
+const HEAP_BYTES_PER_CHANGE: usize = 1024;
+/// While memory is short, each merged record pays for the visits of this many entities.
+const VISITS_PER_RECORD: usize = 32;
 
-/// Names what one holder has sent on one subscription. Records of one feed are states of the same
-/// counters, and merge by maximum. Those of different feeds may count disjoint events, and are added.
+/// Names what one holder has sent on one subscription. Records of one feed and generation are states of
+/// the same counters, and merge by maximum. Others may count disjoint events, and are added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FeedId(u32);
+pub struct FeedId(pub(super) u32);
 
 /// An episode that the summaries do not rule out.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,16 +37,12 @@ pub struct SummaryCandidate {
     pub feeds: Vec<FeedId>,
 }
 
-struct FeedRecord {
-    day: i32,
-    feed: FeedId,
-    body: CompactBytes,
-}
+/// An entity, and the level of some of its parts. A change of a daily counter then causes no evaluation
+/// of a rule of seconds over the whole day.
+type ChangeKey = (CompactBytes, u8);
 
-/// The newest day first, which is the order of a handoff, and then by feed.
-type EntityRecords = SmallVec<[FeedRecord; 1]>;
-
-/// The cells of an entity that have changed since its last evaluation.
+/// The cells of a [`ChangeKey`] that have changed since its last evaluation.
+#[derive(Clone)]
 struct PendingChange {
     times: Range<i64>,
     /// Has bit `index % 64` of each counter.
@@ -48,53 +50,40 @@ struct PendingChange {
     is_live: bool,
 }
 
-/// The summaries of an owner's partitions. After [`merge_batch`](Self::merge_batch), call
-/// [`evaluate_entity`](Self::evaluate_entity) until it returns false.
-pub struct FleetTable {
-    plan: Arc<SummaryPlan>,
-    partitions: BTreeSet<u16>,
-    shards: BTreeMap<u16, FxHashMap<CompactBytes, EntityRecords>>,
-    open_feeds: BTreeSet<FeedId>,
-    next_feed: u32,
-    changes: FxHashMap<CompactBytes, PendingChange>,
-    /// The keys of `changes`, by [`PendingChange::is_live`]. Some may have been evaluated.
-    queues: [VecDeque<CompactBytes>; 2],
-    /// The shard that the next sweep starts from.
-    next_shard: u16,
-    /// A buffer of the evaluation.
-    items: Vec<Item>,
+impl PendingChange {
+    fn include_change(&mut self, other: &Self) {
+        self.times = self.times.start.min(other.times.start)..self.times.end.max(other.times.end);
+        self.counter_mask |= other.counter_mask;
+    }
 }
 
-fn get_shard(entity: &[u8]) -> u16 {
-    (hash_entity(entity) >> (u64::BITS - PARTITION_BITS - SHARD_BITS)) as u16
+/// The summaries of an owner's partitions. After [`merge_batch`](Self::merge_batch), call
+/// [`evaluate_entity`](Self::evaluate_entity) and [`requeue_shard`](Self::requeue_shard) until both
+/// have nothing left.
+pub struct FleetTable {
+    pub(super) plan: Arc<SummaryPlan>,
+    pub(super) store: RecordStore,
+    pub(super) open_feeds: BTreeSet<FeedId>,
+    next_feed: u32,
+    changes: FxHashMap<ChangeKey, PendingChange>,
+    /// The keys of `changes`, by [`PendingChange::is_live`]. Some may have been evaluated.
+    queues: [VecDeque<ChangeKey>; 2],
+    /// With this many changes of the backlog queued, further ones are deferred.
+    max_queued_changes: usize,
+    /// For a shard and a level of parts, the union of the deferred changes of its entities.
+    deferred_changes: BTreeMap<(u16, u8), PendingChange>,
+    last_requeued: (u16, u8),
+    /// Live events read no earlier day.
+    first_live_day: i32,
+    /// A buffer of the evaluation.
+    items: Vec<Item>,
 }
 
 fn get_counter_bit(counter: usize) -> u64 {
     1 << (counter % u64::BITS as usize)
 }
 
-impl FeedRecord {
-    fn visit_entries(&self, visit: impl FnMut(Entry)) {
-        visit_entries(&self.body, visit).expect("a body is checked before it is stored");
-    }
-
-    fn update_body(&mut self, update: impl FnOnce(&mut Record)) {
-        let (mut record, mut body) = (Record::default(), Vec::new());
-        self.visit_entries(|entry| record.0.push(entry));
-        update(&mut record);
-        put_body(&record, &mut body);
-        self.body = CompactBytes::from_slice(&body);
-    }
-}
-
-/// Returns the records of the days that overlap `times`.
-fn select_records<'a>(records: &'a [FeedRecord], times: &Range<i64>) -> &'a [FeedRecord] {
-    let (first_day, last_day) = (get_day(times.start), get_day(times.end - 1));
-    let records = &records[records.partition_point(|record| record.day > last_day)..];
-    &records[..records.partition_point(|record| record.day >= first_day)]
-}
-
-fn build_item(day: i32, entry: Entry) -> Item {
+pub(super) fn build_item(day: i32, entry: Entry) -> Item {
     let times = entry.slice.get_times(day);
     Item {
         counter: entry.counter as usize,
@@ -104,49 +93,151 @@ fn build_item(day: i32, entry: Entry) -> Item {
     }
 }
 
-/// Returns the change that a record of `day` with `body` makes, unless that is malformed.
-fn check_body(plan: &SummaryPlan, day: i32, body: &[u8], is_live: bool) -> Option<PendingChange> {
+/// Returns the change that a record of `day` with `body` makes, and its part if it has only one. Returns
+/// `None` if `body` is malformed.
+fn check_body(
+    plan: &SummaryPlan,
+    (day, body): (i32, &[u8]),
+    is_live: bool,
+) -> Option<(PendingChange, Option<Slice>)> {
     let (mut start_ms, mut end_ms, mut counter_mask) = (i64::MAX, i64::MIN, 0);
-    let (mut previous, mut is_valid) = (None::<Entry>, !body.is_empty());
+    let (mut previous, mut is_valid, mut has_one_part) = (None::<Entry>, true, true);
     visit_entries(body, |entry| {
         let (item, level) = (build_item(day, entry), entry.slice.get_level());
         (start_ms, end_ms) = (start_ms.min(item.start_ms), end_ms.max(item.end_ms));
         counter_mask |= get_counter_bit(item.counter);
         is_valid &= (plan.counters.get(item.counter))
-            .is_some_and(|counter| level == counter.level || level == counter.coarse_level)
-            && previous.replace(entry).is_none_or(|previous| {
-                previous < entry
-                    && (previous.get_cell() != entry.get_cell()
-                        || entry.content.get_value().is_some())
-            });
+            .is_some_and(|counter| level == counter.level || level == counter.coarse_level);
+        if let Some(previous) = previous.replace(entry) {
+            is_valid &= previous < entry
+                && (previous.get_cell() != entry.get_cell() || entry.content.get_value().is_some());
+            has_one_part &= previous.slice.get_part() == entry.slice.get_part();
+        }
     })?;
-    is_valid.then_some(PendingChange {
+    let change = PendingChange {
         times: start_ms..end_ms,
         counter_mask,
         is_live,
-    })
+    };
+    let part = previous.filter(|_| is_valid)?.slice.get_part();
+    Some((change, has_one_part.then_some(part)))
+}
+
+/// The records of one entity.
+pub(super) struct EntityView<'a> {
+    pub records: &'a [FeedRecord],
+    pub open_feeds: &'a BTreeSet<FeedId>,
+}
+
+impl EntityView<'_> {
+    /// Visits the entries that the open feeds have in the parts of `levels` that overlap `times`.
+    #[inline]
+    pub fn visit_entries(
+        &self,
+        selection: (&Range<i64>, PartLevels),
+        mut visit: impl FnMut(RecordId, Entry),
+    ) {
+        visit_selected(self.records, selection, |record| {
+            if self.open_feeds.contains(&record.id.feed) {
+                record.visit_entries(|entry| visit(record.id, entry));
+            }
+        });
+    }
+
+    /// Visits the items that the open feeds have for `stage` in `times`.
+    fn visit_items(
+        &self,
+        stage: &StageBound,
+        times: &Range<i64>,
+        mut visit: impl FnMut(FeedId, Item),
+    ) {
+        self.visit_entries((times, stage.part_levels), |id, entry| {
+            if (stage.counters.binary_search(&(entry.counter as usize))).is_ok()
+                && let item = build_item(id.get_day(), entry)
+                && item.overlaps(times)
+            {
+                visit(id.feed, item);
+            }
+        });
+    }
+
+    fn list_feeds(&self, stage: &StageBound, times: &Range<i64>) -> Vec<FeedId> {
+        let mut feeds = Vec::new();
+        self.visit_items(stage, times, |feed, _| {
+            feeds.extend((feeds.last() != Some(&feed)).then_some(feed));
+        });
+        feeds.sort_unstable();
+        feeds.dedup();
+        feeds
+    }
+
+    /// Replaces `items` with the sum of all feeds' items for `stage` in `times`.
+    fn collect_items(&self, stage: &StageBound, times: &Range<i64>, items: &mut Vec<Item>) {
+        items.clear();
+        self.visit_items(stage, times, |_, item| items.push(item));
+        items.sort_unstable();
+        items.dedup_by(|item, kept| {
+            let is_same_cell = Item {
+                content: kept.content,
+                ..*item
+            } == *kept;
+            match (kept.content.get_amount(), item.content.get_amount()) {
+                (Some(sum), Some(amount)) if is_same_cell => {
+                    kept.content = Content::from_amount(sum + amount);
+                    true
+                }
+                _ => item == kept,
+            }
+        });
+    }
 }
 
 impl FleetTable {
-    /// Creates a table without partitions.
+    /// Creates a table without partitions, which keeps all records in memory.
     pub fn new(plan: Arc<SummaryPlan>) -> Self {
         Self {
             plan,
-            partitions: BTreeSet::new(),
-            shards: BTreeMap::new(),
+            store: RecordStore::default(),
             open_feeds: BTreeSet::new(),
             next_feed: 0,
             changes: FxHashMap::default(),
             queues: Default::default(),
-            next_shard: 0,
+            max_queued_changes: usize::MAX,
+            deferred_changes: BTreeMap::new(),
+            last_requeued: (0, 0),
+            first_live_day: i32::MIN,
             items: Vec::new(),
         }
     }
 
+    /// Clears `index`, and moves records to it whenever they take more than `max_heap_bytes`.
+    pub fn set_spill(&mut self, index: Box<dyn EvidenceIndex>, max_heap_bytes: usize) {
+        self.store.set_spill(index, max_heap_bytes);
+        self.max_queued_changes = max_heap_bytes / HEAP_BYTES_PER_CHANGE;
+    }
+
+    /// Drops all partitions, feeds and records, and replaces the plan.
+    pub fn reset(&mut self, plan: Arc<SummaryPlan>) {
+        let former = std::mem::replace(self, Self::new(plan));
+        (self.store, self.max_queued_changes) = (former.store, former.max_queued_changes);
+        self.store.clear();
+    }
+
+    /// Whether the caller must [`reset`](Self::reset) the table and load it again: spilled records have
+    /// been lost, or most of them belong to closed feeds.
+    pub fn needs_reload(&self) -> bool {
+        self.store.needs_reload(&self.open_feeds)
+    }
+
+    /// Sets the time of live events. The days that those cannot read are spilled first.
+    pub fn set_time(&mut self, unix_ms: i64) {
+        let horizons_ms = self.plan.rules.rules().iter().map(|rule| rule.horizon_ms());
+        self.first_live_day = get_day(unix_ms - horizons_ms.max().unwrap_or(0)).saturating_sub(1);
+    }
+
     /// Drops the records of all other partitions, and ignores them from now on.
     pub fn set_partitions(&mut self, partitions: &[u16]) {
-        self.partitions = partitions.iter().copied().collect();
-        (self.shards).retain(|shard, _| self.partitions.contains(&(shard >> SHARD_BITS)));
+        self.store.set_partitions(partitions);
     }
 
     /// Starts a feed, whose records are added to those of all others.
@@ -166,49 +257,115 @@ impl FleetTable {
     /// with `is_live` are evaluated first. Returns the number of records, or `None` at a malformed one.
     pub fn merge_batch(&mut self, feed: FeedId, batch: &[u8], is_live: bool) -> Option<usize> {
         let mut record_count = 0;
-        visit_records(batch, |day, entity, body| {
-            let change = check_body(&self.plan, day, body, is_live)?;
-            let shard = get_shard(entity);
+        visit_records(batch, |period, entity, body| {
+            let (change, part) = check_body(&self.plan, (period.day, body), is_live)?;
             record_count += 1;
-            if !self.partitions.contains(&(shard >> SHARD_BITS)) {
+            if let Some(part) = part {
+                self.merge_part(entity, RecordId::new(period, part, feed), body, change);
                 return Some(());
             }
-            let entity = CompactBytes::from_slice(entity);
-            let shard = self.shards.entry(shard).or_default();
-            let records = shard.entry(entity.clone()).or_default();
-            let get_order = |record: &FeedRecord| (Reverse(record.day), record.feed);
-            match records.binary_search_by_key(&(Reverse(day), feed), get_order) {
-                Ok(index) => records[index].update_body(|record| {
-                    visit_entries(body, |entry| record.0.push(entry));
-                    record.normalize_entries();
-                }),
-                Err(index) => {
-                    if records.len() == records.capacity() {
-                        records.reserve_exact(records.len() / 4 + 1);
-                    }
-                    let body = CompactBytes::from_slice(body);
-                    records.insert(index, FeedRecord { day, feed, body });
-                }
-            }
-            self.queue_change(entity, change);
+            let mut record = Record::default();
+            visit_entries(body, |entry| record.0.push(entry));
+            visit_parts(record, |part, body| {
+                let (change, _) = check_body(&self.plan, (period.day, body), is_live)
+                    .expect("a part of a valid body is valid");
+                self.merge_part(entity, RecordId::new(period, part, feed), body, change);
+            });
             Some(())
         })?;
+        self.store
+            .spill_records(record_count * VISITS_PER_RECORD, self.first_live_day);
         Some(record_count)
     }
 
-    fn queue_change(&mut self, entity: CompactBytes, change: PendingChange) {
+    #[inline]
+    fn merge_part(&mut self, entity: &[u8], id: RecordId, body: &[u8], change: PendingChange) {
+        let entity = CompactBytes::from_slice(entity);
+        if !self.store.merge_record(&entity, id, body) {
+            return;
+        }
+        let key = (entity, id.get_part_level());
+        if change.is_live
+            || self.queues[0].len() < self.max_queued_changes
+            || self.changes.contains_key(&key)
+        {
+            self.queue_change(key, change);
+        } else {
+            self.defer_change(&key.0, key.1, change);
+        }
+    }
+
+    fn queue_change(&mut self, key: ChangeKey, change: PendingChange) {
         let queue = &mut self.queues[usize::from(change.is_live)];
-        let Some(pending) = self.changes.get_mut(&entity) else {
-            queue.push_back(entity.clone());
-            self.changes.insert(entity, change);
+        let Some(pending) = self.changes.get_mut(&key) else {
+            queue.push_back(key.clone());
+            self.changes.insert(key, change);
             return;
         };
-        let times = &mut pending.times;
-        *times = times.start.min(change.times.start)..times.end.max(change.times.end);
-        pending.counter_mask |= change.counter_mask;
+        pending.include_change(&change);
         if change.is_live && !std::mem::replace(&mut pending.is_live, true) {
-            queue.push_back(entity);
+            queue.push_back(key);
         }
+    }
+
+    fn defer_change(&mut self, entity: &[u8], level: u8, change: PendingChange) {
+        (self
+            .deferred_changes
+            .entry((get_shard(hash_entity(entity)), level)))
+        .and_modify(|deferred| deferred.include_change(&change))
+        .or_insert(change);
+    }
+
+    /// Returns the levels of the parts of the rule of `key`, and a change of all its counters in `times`.
+    fn build_change(&self, key: &Key, times: Range<i64>) -> Option<(PartLevels, PendingChange)> {
+        let stage = self.plan.find_root(key.rule)?;
+        let bits = stage
+            .counters
+            .iter()
+            .map(|counter| get_counter_bit(*counter));
+        let change = PendingChange {
+            times,
+            counter_mask: bits.fold(0, |mask, bit| mask | bit),
+            is_live: false,
+        };
+        Some((stage.part_levels, change))
+    }
+
+    /// Makes the table return the candidate `episode` again, after a [`Self::requeue_shard`].
+    pub fn defer_episode(&mut self, episode: &Episode) {
+        let Some((levels, change)) = self.build_change(&episode.key, episode.get_time_range())
+        else {
+            return;
+        };
+        for level in iter_levels(levels) {
+            self.defer_change(&episode.key.entity, level as u8, change.clone());
+        }
+    }
+
+    /// Evaluates `key` as if a live batch had changed it at `time_ms`.
+    pub fn queue_key(&mut self, key: &Key, time_ms: i64) {
+        if let Some((levels, change)) = self.build_change(key, time_ms..time_ms + 1) {
+            let change = PendingChange {
+                is_live: true,
+                ..change
+            };
+            self.queue_change((key.entity.clone(), levels.ilog2() as u8), change);
+        }
+    }
+
+    /// Queues the entities of the next shard that has deferred changes. Returns their number.
+    pub fn requeue_shard(&mut self) -> Option<usize> {
+        let later = (Excluded(self.last_requeued), Unbounded);
+        let next = (self.deferred_changes.range(later).next())
+            .or(self.deferred_changes.first_key_value())
+            .map(|(key, _)| *key);
+        let (key @ (shard, level), change) = self.deferred_changes.remove_entry(&next?)?;
+        self.last_requeued = key;
+        let entities = (self.store).list_entities(shard, (&change.times, level.into()));
+        for entity in &entities {
+            self.queue_change((entity.clone(), level), change.clone());
+        }
+        Some(entities.len())
     }
 
     /// Appends the candidates that the changes of one entity affect, and returns whether there was
@@ -221,62 +378,67 @@ impl FleetTable {
         candidates: &mut Vec<SummaryCandidate>,
     ) -> bool {
         let [backlog, live] = &mut self.queues;
-        let Some(entity) = (live.pop_front()).or_else(|| backlog.pop_front_if(|_| !is_live)) else {
+        let Some(key) = (live.pop_front()).or_else(|| backlog.pop_front_if(|_| !is_live)) else {
             if backlog.is_empty() {
                 backlog.shrink_to(64);
                 self.changes.shrink_to(64);
             }
             return false;
         };
-        if let Some(change) = self.changes.remove(&entity) {
-            let mut items = std::mem::take(&mut self.items);
-            self.find_candidates(&entity, &change, early_from_ms, &mut items, candidates);
-            self.items = items;
+        let Some(change) = self.changes.remove(&key) else {
+            return true;
+        };
+        // Each with the levels of its parts, so that a long rule does not read the cells of a short one.
+        let mut rules = SmallVec::<[(PartLevels, usize); 16]>::new();
+        let mut mask = change.counter_mask;
+        while mask != 0 {
+            let counters = self.plan.counters[mask.trailing_zeros() as usize..].iter();
+            let indexes = (counters.step_by(u64::BITS as usize)).flat_map(|counter| &counter.rules);
+            rules.extend(indexes.map(|index| (self.plan.stages[*index][0].part_levels, *index)));
+            mask &= mask - 1;
+        }
+        rules.sort_unstable();
+        rules.dedup();
+        for rules in rules.chunk_by(|left, right| left.0 == right.0) {
+            self.find_candidates((&key.0, &change.times), rules, early_from_ms, candidates);
         }
         true
     }
 
+    /// Evaluates `selected` rules, whose parts have the same levels, after a change in `changed_times`.
     fn find_candidates(
-        &self,
-        entity: &CompactBytes,
-        change: &PendingChange,
+        &mut self,
+        (entity, changed_times): (&CompactBytes, &Range<i64>),
+        selected: &[(PartLevels, usize)],
         early_from_ms: i64,
-        items: &mut Vec<Item>,
         candidates: &mut Vec<SummaryCandidate>,
-    ) -> Option<()> {
-        let (plan, rules) = (&*self.plan, self.plan.rules.rules());
-        let records = self.shards.get(&get_shard(entity))?.get(entity)?;
-        let mut rule_indexes = SmallVec::<[usize; 16]>::new();
-        let mut mask = change.counter_mask;
-        while mask != 0 {
-            let counters = plan.counters[mask.trailing_zeros() as usize..].iter();
-            rule_indexes.extend(
-                (counters.step_by(u64::BITS as usize))
-                    .flat_map(|counter| &counter.rules)
-                    .copied(),
-            );
-            mask &= mask - 1;
-        }
-        rule_indexes.sort_unstable();
-        rule_indexes.dedup();
-        let horizon_ms = (rule_indexes.iter().map(|index| rules[*index].horizon_ms())).max()?;
-        let times = change.times.start - horizon_ms..change.times.end + horizon_ms;
+    ) {
+        let (plan, rules, levels) = (&*self.plan, self.plan.rules.rules(), selected[0].0);
+        let horizons_ms = selected.iter().map(|(_, index)| rules[*index].horizon_ms());
+        let horizon_ms = horizons_ms.max().unwrap_or(0);
+        let times = changed_times.start - horizon_ms..changed_times.end + horizon_ms;
+        // A window extends by up to a timespan beyond the times that make it a candidate.
+        let window_times = times.start - horizon_ms..times.end + horizon_ms;
+        let view = EntityView {
+            records: &self.store.load_records(entity, (&window_times, levels)),
+            open_feeds: &self.open_feeds,
+        };
         let mut totals = SmallVec::<[_; 128]>::from_elem(None, plan.counters.len());
-        self.visit_open_entries(records, &times, |_, entry| {
+        view.visit_entries((&times, levels), |_, entry| {
             *totals[entry.counter as usize].get_or_insert(0.0) +=
                 entry.content.get_amount().unwrap_or(1.0);
         });
-        for index in rule_indexes {
+        for &(_, index) in selected {
             let (rule, stages) = (&rules[index], &plan.stages[index]);
-            let times = change.times.start..change.times.end + rule.horizon_ms() - 1;
+            let times = changed_times.start..changed_times.end + rule.horizon_ms() - 1;
             if compute_share(stages, 0, &totals, times.end > early_from_ms) < 1.0 {
                 continue;
             }
             let evidence_times = times.start - rule.horizon_ms()..times.end;
-            self.collect_items(records, &stages[0], &evidence_times, items);
+            view.collect_items(&stages[0], &evidence_times, &mut self.items);
             let bound = Bound {
                 stages,
-                items,
+                items: &self.items,
                 early_from_ms,
             };
             let timespan_ms = rule.timespan_ms();
@@ -291,172 +453,37 @@ impl FleetTable {
                     entity: entity.clone(),
                 };
                 let episode = rule.get_episode(&key, window * timespan_ms);
-                let times = rule.get_evidence_times(&episode);
-                let feeds = self.list_stage_feeds(records, &stages[0], &times);
+                let feeds = view.list_feeds(&stages[0], &rule.get_evidence_times(&episode));
                 candidates.push(SummaryCandidate { episode, feeds });
             }
         }
-        Some(())
-    }
-
-    pub(super) fn get_plan(&self) -> &SummaryPlan {
-        &self.plan
     }
 
     /// Returns the feeds that may have facts of `key` in `times`, sorted.
-    pub fn list_feeds(&self, key: &Key, times: &Range<i64>) -> Vec<FeedId> {
-        let index = (self.plan.rules.rules().iter()).position(|rule| rule.id() == key.rule);
-        let shard = self.shards.get(&get_shard(&key.entity));
-        match index.zip(shard.and_then(|shard| shard.get(&key.entity))) {
-            Some((index, records)) if !times.is_empty() => {
-                self.list_stage_feeds(records, &self.plan.stages[index][0], times)
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    fn list_stage_feeds(
-        &self,
-        records: &[FeedRecord],
-        stage: &StageBound,
-        times: &Range<i64>,
-    ) -> Vec<FeedId> {
-        let mut feeds = Vec::new();
-        self.visit_items(records, stage, times, |feed, _| {
-            feeds.extend((feeds.last() != Some(&feed)).then_some(feed));
-        });
-        feeds.sort_unstable();
-        feeds.dedup();
-        feeds
-    }
-
-    /// Visits the entities of `partition` that several feeds have in the days of `times`, with their
-    /// items in `times`. Returns the number of entities that it has tested.
-    pub(super) fn visit_shared_entities(
-        &self,
-        partition: u16,
-        times: &Range<i64>,
-        mut visit: impl FnMut(&[u8], &[(Item, FeedId)]),
-    ) -> usize {
-        let (mut items, mut entity_count) = (Vec::new(), 0);
-        let shards = self.shards.range(partition << SHARD_BITS..);
-        let shards = shards.take_while(|(shard, _)| *shard >> SHARD_BITS == partition);
-        for (entity, records) in shards.flat_map(|(_, entities)| entities) {
-            let records = select_records(records, times);
-            entity_count += 1;
-            if records.iter().any(|record| record.feed != records[0].feed) {
-                items.clear();
-                self.visit_open_entries(records, times, |record, entry| {
-                    let item = build_item(record.day, entry);
-                    items.extend(item.overlaps(times).then_some((item, record.feed)));
-                });
-                visit(entity, &items);
-            }
-        }
-        entity_count
-    }
-
-    /// Visits the entries that the open feeds have for the days that overlap `times`.
-    fn visit_open_entries(
-        &self,
-        records: &[FeedRecord],
-        times: &Range<i64>,
-        mut visit: impl FnMut(&FeedRecord, Entry),
-    ) {
-        for record in select_records(records, times) {
-            if self.open_feeds.contains(&record.feed) {
-                record.visit_entries(|entry| visit(record, entry));
-            }
-        }
-    }
-
-    /// Visits the items that the open feeds have for `stage` in `times`.
-    fn visit_items(
-        &self,
-        records: &[FeedRecord],
-        stage: &StageBound,
-        times: &Range<i64>,
-        mut visit: impl FnMut(FeedId, Item),
-    ) {
-        self.visit_open_entries(records, times, |record, entry| {
-            if stage
-                .counters
-                .binary_search(&(entry.counter as usize))
-                .is_ok()
-                && let item = build_item(record.day, entry)
-                && item.overlaps(times)
-            {
-                visit(record.feed, item);
-            }
-        });
-    }
-
-    /// Replaces `items` with the sum of all feeds' items for `stage` in `times`.
-    fn collect_items(
-        &self,
-        records: &[FeedRecord],
-        stage: &StageBound,
-        times: &Range<i64>,
-        items: &mut Vec<Item>,
-    ) {
-        items.clear();
-        self.visit_items(records, stage, times, |_, item| items.push(item));
-        items.sort_unstable();
-        items.dedup_by(|item, kept| {
-            let is_same_cell = Item {
-                content: kept.content,
-                ..*item
-            } == *kept;
-            match (kept.content.get_amount(), item.content.get_amount()) {
-                (Some(sum), Some(amount)) if is_same_cell => {
-                    kept.content = Content::from_amount(sum + amount);
-                    true
-                }
-                _ => item == kept,
-            }
-        });
+    pub fn list_feeds(&mut self, key: &Key, times: &Range<i64>) -> Vec<FeedId> {
+        let Some(stage) = self.plan.find_root(key.rule).filter(|_| !times.is_empty()) else {
+            return Vec::new();
+        };
+        let view = EntityView {
+            records: &(self.store).load_records(&key.entity, (times, stage.part_levels)),
+            open_feeds: &self.open_feeds,
+        };
+        view.list_feeds(stage, times)
     }
 
     /// Frees the records of closed feeds and of the days before `days` in one shard, and merges the
     /// slices of those in `days`. Returns false at the end of a pass over all shards.
     pub fn sweep_shard(&mut self, days: Range<i32>) -> bool {
-        let Some((&shard, entities)) = self.shards.range_mut(self.next_shard..).next() else {
-            self.next_shard = 0;
-            return false;
-        };
-        self.next_shard = shard + 1;
-        let get_counter = |index: u32| self.plan.counters.get(index as usize);
-        entities.retain(|_, records| {
-            records.retain(|record| {
-                record.day >= days.start && self.open_feeds.contains(&record.feed)
-            });
-            records.shrink_to_fit();
-            // An inline body would free no memory.
-            for record in
-                (records.iter_mut()).filter(|record| record.day < days.end && record.body.spilled())
-            {
-                record.update_body(|record| record.merge_slices(get_counter));
-            }
-            !records.is_empty()
-        });
-        entities.shrink_to_fit();
-        true
+        self.store.sweep_shard(&self.plan, &self.open_feeds, days)
     }
 
-    /// Returns the number of records, and an estimate of their heap memory. It reads them all.
+    /// Does one slice of the deferred work on spilled records. Returns whether there was any.
+    pub fn run_index_work(&mut self) -> bool {
+        self.store.run_index_work()
+    }
+
+    /// Returns the number of records in memory, which it counts, and an estimate of their heap memory.
     pub fn measure_usage(&self) -> (usize, usize) {
-        let get_heap_bytes = |bytes: &CompactBytes| usize::from(bytes.spilled()) * bytes.capacity();
-        let (mut record_count, mut byte_count) = (0, 0);
-        for entities in self.shards.values() {
-            byte_count +=
-                entities.capacity() * 8 / 7 * (size_of::<(CompactBytes, EntityRecords)>() + 1);
-            for (entity, records) in entities {
-                record_count += records.len();
-                byte_count += get_heap_bytes(entity)
-                    + usize::from(records.spilled()) * records.capacity() * size_of::<FeedRecord>()
-                    + (records.iter().map(|record| get_heap_bytes(&record.body))).sum::<usize>();
-            }
-        }
-        (record_count, byte_count)
+        (self.store.count_records(), self.store.get_heap_bytes())
     }
 }

@@ -11,10 +11,11 @@ mod fleet_table;
 mod nomination;
 mod plan;
 mod record;
+mod record_store;
 mod site_table;
 
 pub use self::fleet_table::{FeedId, FleetTable, SummaryCandidate};
 pub use self::nomination::{Nomination, SummaryNominee};
 pub use self::plan::{CounterId, SummaryPlan};
 pub use self::record::{DAY_MS, get_day};
-pub use self::site_table::{CounterMap, FULL_BATCH_BYTES, SiteTable, SummaryUpdate};
+pub use self::site_table::{CounterMap, FULL_BATCH_BYTES, Sealing, SiteTable, SummaryUpdate};

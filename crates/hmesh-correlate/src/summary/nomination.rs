@@ -2,13 +2,17 @@
 //! rules' thresholds. Callers fetch the facts of the nominees, and evaluate those exactly.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use super::bound::{Item, compute_share};
-use super::fleet_table::{FeedId, FleetTable};
+use super::fleet_table::{EntityView, FeedId, FleetTable, build_item};
+use super::plan::{StageBound, SummaryPlan};
 use crate::ranking::Ranking;
-use crate::{Key, RuleId};
+use crate::{Key, Rule, RuleId};
+
+type RuleStages<'a> = (&'a Arc<Rule>, &'a Vec<StageBound>);
 
 /// A key of the fleet's watchlist.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,42 +46,45 @@ impl Nomination {
 
 impl FleetTable {
     /// Does one slice of `nomination`. After the last, returns each rule's keys that `is_excluded` does
-    /// not select, the strongest first.
+    /// not select, the strongest first. It passes over spilled records.
     pub fn continue_nomination(
-        &self,
+        &mut self,
         nomination: &mut Nomination,
         is_excluded: &dyn Fn(&Key) -> bool,
     ) -> Option<BTreeMap<RuleId, Vec<SummaryNominee>>> {
-        const ENTITIES_PER_CALL: usize = 4096;
-        let (plan, at_ms) = (self.get_plan(), nomination.at_ms);
-        let rules = plan.rules.rules();
-        let horizon_ms = rules.iter().map(|rule| rule.horizon_ms()).max();
-        let times = at_ms - horizon_ms.unwrap_or(0)..at_ms + 1;
-        let mut entity_count = 0;
+        const ENTITIES_PER_CALL: usize = 2048;
+        let (plan, at_ms) = (self.plan.clone(), nomination.at_ms);
+        let mut rules = Vec::from_iter(plan.rules.rules().iter().zip(&plan.stages));
+        rules.retain(|(rule, _)| nomination.rankings.contains_key(&rule.id()));
+        rules.sort_by_key(|(_, stages)| stages[0].part_levels);
+        let (mut items, mut entity_count) = (Vec::new(), 0);
         while let Some(partition) = nomination.unvisited_partitions.pop() {
-            entity_count += self.visit_shared_entities(partition, &times, |entity, items| {
-                for (rule, stages) in rules.iter().zip(&plan.stages) {
-                    let Some(ranking) = nomination.rankings.get_mut(&rule.id()) else {
-                        continue;
+            for (entity, records) in self.store.iter_entities(partition) {
+                entity_count += 1;
+                let open_feeds = &self.open_feeds;
+                let is_same_levels = |left: &RuleStages<'_>, right: &RuleStages<'_>| {
+                    left.1[0].part_levels == right.1[0].part_levels
+                };
+                for rules in rules.chunk_by(is_same_levels).filter(|_| records.len() > 1) {
+                    let horizon_ms = rules.iter().map(|(rule, _)| rule.horizon_ms()).max();
+                    let times = at_ms - horizon_ms.unwrap_or(0)..at_ms + 1;
+                    items.clear();
+                    let view = EntityView {
+                        records,
+                        open_feeds,
                     };
-                    let start_ms = at_ms - rule.horizon_ms();
-                    let selected =
-                        SmallVec::<[_; 16]>::from_iter(items.iter().filter(|(item, _)| {
-                            item.end_ms > start_ms && stages[0].counters.contains(&item.counter)
-                        }));
-                    let newest_ms = selected.iter().map(|(item, _)| item.end_ms.min(at_ms));
-                    let Some(newest_ms) = newest_ms.max().filter(|newest_ms| {
-                        *newest_ms >= at_ms - rule.timespan_ms()
-                            && selected.iter().any(|(_, feed)| *feed != selected[0].1)
-                    }) else {
-                        continue;
-                    };
-                    let items = selected.iter().map(|(item, _)| item);
-                    let totals = sum_items(plan.counters.len(), items);
-                    let share = compute_share(stages, 0, &totals, false);
-                    ranking.add_key(rule, entity, (share, newest_ms), is_excluded);
+                    view.visit_entries((&times, rules[0].1[0].part_levels), |id, entry| {
+                        items.push((build_item(id.get_day(), entry), id.feed))
+                    });
+                    for (rule, stages) in rules {
+                        if let Some(share) = find_share(&plan, (rule, stages), &items, at_ms)
+                            && let Some(ranking) = nomination.rankings.get_mut(&rule.id())
+                        {
+                            ranking.add_key(rule, entity, share, is_excluded);
+                        }
+                    }
                 }
-            });
+            }
             if entity_count >= ENTITIES_PER_CALL {
                 return None;
             }
@@ -94,6 +101,26 @@ impl FleetTable {
         };
         Some(rankings.filter_map(list_nominees).collect())
     }
+}
+
+/// Returns the bound of the share that the `items` of an entity give `rule` at `at_ms`, and the time of
+/// the newest, if several feeds have some and one is in the last timespan.
+fn find_share(
+    plan: &SummaryPlan,
+    (rule, stages): RuleStages<'_>,
+    items: &[(Item, FeedId)],
+    at_ms: i64,
+) -> Option<(f64, i64)> {
+    let times = at_ms - rule.horizon_ms()..at_ms + 1;
+    let selected = (items.iter())
+        .filter(|(item, _)| item.overlaps(&times) && stages[0].counters.contains(&item.counter));
+    let selected = SmallVec::<[_; 16]>::from_iter(selected);
+    let newest_ms = (selected.iter().map(|(item, _)| item.end_ms.min(at_ms))).max()?;
+    let is_shared = selected.iter().any(|(_, feed)| *feed != selected[0].1);
+    (is_shared && newest_ms >= at_ms - rule.timespan_ms()).then(|| {
+        let totals = sum_items(plan.counters.len(), selected.iter().map(|(item, _)| item));
+        (compute_share(stages, 0, &totals, false), newest_ms)
+    })
 }
 
 /// Returns for each counter that has one of `items` the sum of its amounts and its distinct values.

@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::record::{Content, DAY_MS, MAX_LEVEL, SLICES_PER_TIMESPAN};
+use super::record::{Content, DAY_MS, MAX_LEVEL, SLICES_PER_TIMESPAN, Slice};
+use super::record_store::PartLevels;
 use crate::decimal::{Decimal, convert_units_to_f64};
 use crate::derivation::SITE_FIELD;
 use crate::encoding::{get_token, serialize_value};
@@ -132,6 +133,8 @@ pub(super) struct StageBound {
     pub step: f64,
     /// The counters of all leaves below this stage, sorted.
     pub counters: Vec<usize>,
+    /// The levels of the parts that have their cells.
+    pub part_levels: PartLevels,
 }
 
 impl StageBound {
@@ -174,6 +177,7 @@ impl StageBound {
                 _ => 1.0,
             },
             counters: Vec::new(),
+            part_levels: 0,
         }
     }
 
@@ -293,6 +297,9 @@ impl SummaryPlan {
         }
         for edge in &leaf.path {
             stages[edge.stage].counters.push(index);
+            for level in [level, coarse_level] {
+                stages[edge.stage].part_levels |= 1 << Slice(1 << level).get_part().get_level();
+            }
         }
         let is_always_local = rule.group_by().iter().any(|name| name == SITE_FIELD);
         LeafCounter {
@@ -306,6 +313,11 @@ impl SummaryPlan {
     /// Returns the counters in the order in which an owner with this plan numbers them.
     pub fn list_counters(&self) -> Vec<CounterId> {
         self.counters.iter().map(|counter| counter.id).collect()
+    }
+
+    pub(super) fn find_root(&self, rule: RuleId) -> Option<&StageBound> {
+        let index = (self.rules.rules().iter()).position(|other| other.id() == rule)?;
+        self.stages[index].first()
     }
 
     /// Returns how `contribution` is counted, unless another fact of its observation stands for it.

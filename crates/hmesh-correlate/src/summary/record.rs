@@ -16,6 +16,8 @@ pub(super) const MAX_LEVEL: u32 = 26;
 pub(super) const SLICES_PER_TIMESPAN: u32 = 16;
 /// Up to this many cells of a coarse slice are not merged, because that would save little.
 const MAX_UNMERGED_CELLS: usize = 2;
+/// A part has at most `2^PART_BITS` cells of each counter.
+const PART_BITS: u32 = 6;
 const VALUE_FLAG: u64 = 1 << 63;
 
 /// Returns the number of days from 1970 to `time_ms`, saturating.
@@ -44,6 +46,13 @@ impl Slice {
     #[inline]
     pub fn get_ancestor(self, level: u32) -> Self {
         Self(self.0 >> (self.get_level() - level))
+    }
+
+    /// Returns the *part* of the day in which an owner keeps the cells of this slice. A change then costs it
+    /// one part, although a busy entity has thousands of cells a day under a rule of seconds.
+    #[inline]
+    pub fn get_part(self) -> Self {
+        Self((self.0 >> PART_BITS).max(Self::WHOLE_DAY.0))
     }
 
     /// Returns the event times of this slice of `day`.

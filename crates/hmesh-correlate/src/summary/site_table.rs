@@ -1,92 +1,86 @@
 //! A holder's summaries of one site.
 //!
-//! The records of a day and a partition are a *bucket*. Those of old days are packed into about 20
-//! bytes each, and a late event unpacks its bucket. Amounts are exact here, and rounded on export.
+//! Only *open* records are in memory. Sealing moves records into a *segment*, an immutable batch that
+//! the caller stores. A later event of a sealed entity and day starts a record of a new *generation*, and
+//! owners add the generations, so counting never reads a segment. Amounts are exact here, and rounded on
+//! export.
+//!
+//! Invariant: the generation of a day is above that of each of its sealed records.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-use super::encoding::{BatchWriter, visit_entries, visit_records};
+use super::encoding::{BatchWriter, Period, visit_entries, visit_records};
 use super::plan::{Counter, CounterId, SummaryPlan};
 use super::record::{Change, Content, Entry, Record, Slice, get_day};
-use crate::encoding::{count_values, serialize_value};
-use crate::{CompactBytes, Fact, PARTITION_BITS, split_postings};
+use crate::encoding::count_values;
+use crate::{CompactBytes, Fact, PARTITION_BITS, hash_entity, split_postings};
 
 /// The length from which an exported batch takes no further record.
 pub const FULL_BATCH_BYTES: usize = 16 << 10;
+/// The length from which a segment takes no further partition. Encoding it takes a few milliseconds.
+const FULL_SEGMENT_BYTES: usize = 256 << 10;
+/// Bounds the work of a call that seals few of the records that it visits.
+const MAX_VISITED_RECORDS: usize = 1 << 15;
 /// A longer record is exported in parts, which the owner merges.
 const MAX_EXPORTED_ENTRIES: usize = 16_384;
+/// A slot of a hash map at its average load.
+const RECORD_BYTES: usize = size_of::<(CompactBytes, OpenRecord)>() * 3 / 2;
 
-type Records = FxHashMap<CompactBytes, Record>;
-
-enum Bucket {
-    Open(Records),
-    Packed(Box<[u8]>),
+struct OpenRecord {
+    record: Record,
+    generation: u32,
+    /// Whether it has had a second event since its creation, or since sealing last spared it.
+    is_recent: bool,
+    /// See [`SiteTable::publish_all_events`].
+    publishes_all_events: bool,
 }
 
-impl Bucket {
-    fn visit_records(&self, mut visit: impl FnMut(&[u8], &Record)) {
-        match self {
-            Self::Open(records) => {
-                (records.iter()).for_each(|(entity, record)| visit(entity, record))
-            }
-            Self::Packed(batch) => {
-                let mut record = Record::default();
-                visit_records(batch, |_, entity, body| {
-                    record.0.clear();
-                    visit_entries(body, |entry| record.0.push(entry))?;
-                    visit(entity, &record);
-                    Some(())
-                })
-                .expect("this table has encoded the batch");
-            }
-        }
-    }
-
-    #[inline]
-    fn open_records(&mut self) -> &mut Records {
-        if let Self::Packed(_) = self {
-            let mut records = Records::default();
-            self.visit_records(|entity, record| {
-                records.insert(CompactBytes::from_slice(entity), record.clone());
-            });
-            *self = Self::Open(records);
-        }
-        match self {
-            Self::Open(records) => records,
-            Self::Packed(_) => unreachable!("the bucket was unpacked above"),
-        }
-    }
-
-    fn encode_records(&self, day: i32) -> Box<[u8]> {
-        if let Self::Packed(batch) = self {
-            return batch.clone();
-        }
-        let mut writer = BatchWriter::default();
-        self.visit_records(|entity, record| writer.put_record(day, entity, record));
-        writer.output.into()
-    }
+fn measure_entries(record: &Record) -> usize {
+    usize::from(record.0.spilled()) * record.0.capacity() * size_of::<Entry>()
 }
 
+fn measure_slot(entity: &CompactBytes) -> usize {
+    RECORD_BYTES + usize::from(entity.spilled()) * entity.len()
+}
+
+fn get_partition(entity_hash: u64) -> u16 {
+    (entity_hash >> (u64::BITS - PARTITION_BITS)) as u16
+}
+
+/// The open records of one day.
 #[derive(Default)]
 struct Day {
-    buckets: FxHashMap<u16, Bucket>,
-    /// Whether a bucket may be open.
-    is_open: bool,
-    /// Whether it has changed since [`SiteTable::save_day`].
-    is_unsaved: bool,
+    /// By partition.
+    buckets: FxHashMap<u16, FxHashMap<CompactBytes, OpenRecord>>,
+    generation: u32,
+    heap_bytes: usize,
+    /// The partition at which the next sealing starts.
+    next_partition: u16,
+    /// The value of [`SiteTable::change_count`] at its last change.
+    changed_at: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-struct SavedBucket<'a> {
-    partition: u16,
-    is_open: bool,
-    #[serde(with = "serde_bytes")]
-    batch: &'a [u8],
+impl Day {
+    /// Returns the partitions from `first` on that have records.
+    fn list_partitions(&self, first: u16) -> Vec<u16> {
+        let mut partitions = Vec::from_iter(self.buckets.keys().copied());
+        partitions.retain(|partition| *partition >= first);
+        partitions.sort_unstable();
+        partitions
+    }
+}
+
+/// Which records of a day [`SiteTable::seal_records`] takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sealing {
+    /// All, with their slices merged. For a day that no live timespan reaches.
+    All,
+    /// Those that have been idle for longest.
+    Idle,
 }
 
 /// A new state of one entry of a record, for the owners of its partition.
@@ -94,9 +88,21 @@ struct SavedBucket<'a> {
 pub struct SummaryUpdate {
     /// The partition of the entity.
     pub partition: u16,
-    day: i32,
+    period: Period,
     entity: CompactBytes,
     entry: Entry,
+}
+
+impl SummaryUpdate {
+    /// Returns the day of the record.
+    pub fn get_day(&self) -> i32 {
+        self.period.day
+    }
+
+    /// Returns the slot of the counter.
+    pub fn get_slot(&self) -> u32 {
+        self.entry.counter
+    }
 }
 
 /// For each slot of a [`SiteTable`], the index under which an owner knows its counter.
@@ -117,24 +123,66 @@ impl CounterMap {
     /// Returns `updates` as a batch for the owner.
     pub fn encode_updates(&self, updates: &mut [SummaryUpdate]) -> Vec<u8> {
         updates.sort_unstable_by(|left, right| {
-            (left.day, &left.entity).cmp(&(right.day, &right.entity))
+            (left.period, &left.entity).cmp(&(right.period, &right.entity))
         });
         let mut writer = BatchWriter::default();
-        for updates in
-            updates.chunk_by(|left, right| (left.day, &left.entity) == (right.day, &right.entity))
+        for updates in updates
+            .chunk_by(|left, right| (left.period, &left.entity) == (right.period, &right.entity))
         {
             let entries = updates
                 .iter()
                 .filter_map(|update| self.translate_entry(update.entry));
             let mut record = Record(entries.collect());
             record.normalize_entries();
-            writer.put_record(updates[0].day, &updates[0].entity, &record);
+            writer.put_record(updates[0].period, &updates[0].entity, &record);
         }
         writer.output
     }
 }
 
-/// The summaries of the facts that one holder has of one site.
+/// Appends records to the last of some batches as an owner gets them, and starts another batch whenever
+/// that one exceeds [`FULL_BATCH_BYTES`].
+struct Exporter<'a> {
+    table: &'a SiteTable,
+    counters: &'a CounterMap,
+    batches: &'a mut Vec<Vec<u8>>,
+    writer: BatchWriter,
+    exported: Record,
+}
+
+impl<'a> Exporter<'a> {
+    fn new(table: &'a SiteTable, counters: &'a CounterMap, batches: &'a mut Vec<Vec<u8>>) -> Self {
+        Self {
+            table,
+            counters,
+            writer: BatchWriter::new(batches.pop().unwrap_or_default()),
+            batches,
+            exported: Record::default(),
+        }
+    }
+
+    fn put_record(&mut self, period: Period, entity: &[u8], record: &Record) {
+        for entries in record.0.chunks(MAX_EXPORTED_ENTRIES) {
+            self.exported.0.clear();
+            self.exported.0.extend(entries.iter().filter_map(|entry| {
+                let content =
+                    (self.table.get_counter(entry.counter)?).export_content(entry.content);
+                self.counters.translate_entry(Entry { content, ..*entry })
+            }));
+            self.exported.normalize_entries();
+            if self.writer.output.len() > FULL_BATCH_BYTES {
+                self.batches.push(std::mem::take(&mut self.writer).output);
+            }
+            self.writer.put_record(period, entity, &self.exported);
+        }
+    }
+
+    fn finish(self) {
+        self.batches.push(self.writer.output);
+    }
+}
+
+/// The open summaries of the facts that one holder has of one site.
 ///
 /// Records name their counters by *slot*. A counter that leaves the pack gives up its slot for ever, so a
 /// change of rules rewrites no record.
@@ -148,10 +196,13 @@ pub struct SiteTable {
     days: BTreeMap<i32, Day>,
     /// Earlier days have expired.
     first_day: i32,
+    first_generation: u32,
+    heap_bytes: usize,
+    change_count: u64,
 }
 
 impl SiteTable {
-    /// Creates an empty table. `slots` is empty, or from [`Self::list_slots`] if saved days follow.
+    /// Creates an empty table. `slots` is empty, or from [`Self::list_slots`] if segments exist.
     pub fn new(
         plan: Arc<SummaryPlan>,
         slots: Vec<Option<CounterId>>,
@@ -165,6 +216,9 @@ impl SiteTable {
             has_site_local_keys,
             days: BTreeMap::new(),
             first_day: i32::MIN + 1,
+            first_generation: 0,
+            heap_bytes: 0,
+            change_count: 0,
         };
         table.set_plan(plan);
         table
@@ -219,9 +273,9 @@ impl SiteTable {
         slots: &Range<usize>,
         updates: &mut Vec<SummaryUpdate>,
     ) {
+        self.change_count += 1;
         for (entity_hash, posting) in split_postings(facts) {
-            let partition = (entity_hash >> (u64::BITS - PARTITION_BITS)) as u16;
-            self.add_posting(partition, posting, slots, updates);
+            self.add_posting(get_partition(entity_hash), posting, slots, updates);
         }
     }
 
@@ -250,53 +304,79 @@ impl SiteTable {
             return;
         }
         let state = self.days.entry(day).or_default();
-        (state.is_open, state.is_unsaved) = (true, true);
-        let bucket =
-            (state.buckets.entry(partition)).or_insert_with(|| Bucket::Open(Records::default()));
-        let records = bucket.open_records();
-        let record = match records.get_mut(&key.entity) {
-            Some(record) => record,
-            None => records.entry(key.entity.clone()).or_default(),
+        state.changed_at = self.change_count;
+        let (records, mut added_bytes) = (state.buckets.entry(partition).or_default(), 0);
+        let open = match records.get_mut(&key.entity) {
+            Some(open) => {
+                open.is_recent = true;
+                open
+            }
+            None => {
+                added_bytes = measure_slot(&key.entity);
+                records.entry(key.entity.clone()).or_insert(OpenRecord {
+                    record: Record::default(),
+                    generation: state.generation.saturating_add(self.first_generation),
+                    is_recent: false,
+                    publishes_all_events: false,
+                })
+            }
         };
+        let (former_bytes, generation) = (measure_entries(&open.record), open.generation);
         for (contribution, leaf, slot) in counted {
             let counter = &self.plan.counters[leaf.counter];
-            let mut publish_entry = |entry: Entry| {
-                let content = counter.export_content(entry.content);
-                updates.push(SummaryUpdate {
-                    partition,
-                    day,
-                    entity: key.entity.clone(),
-                    entry: Entry { content, ..entry },
-                });
-            };
-            let fine = Slice::from_time(first.time_ms, counter.level);
-            let coarse = fine.get_ancestor(counter.coarse_level);
-            let is_merged = coarse != fine && !record.find_cell((slot, coarse)).is_empty();
             let entry = Entry {
                 counter: slot,
-                slice: if is_merged { coarse } else { fine },
+                slice: Slice::from_time(first.time_ms, counter.level),
                 content: leaf.measure_contribution(contribution),
             };
             let export_amount = |amount| counter.export_content(Content::from_amount(amount));
-            match record.add_entry(entry, counter.value_limit) {
-                // An owner may still have the cells from before the merge.
-                _ if is_merged => (record.0[record.find_cell((slot, coarse))].iter())
-                    .for_each(|entry| publish_entry(*entry)),
-                (_, Change::None) => {}
-                (_, Change::Raised(former, amount))
-                    if export_amount(former) == export_amount(amount) => {}
-                (entry, _) => publish_entry(entry),
+            let (entry, change) = open.record.add_entry(entry, counter.value_limit);
+            let is_changed = match change {
+                Change::None => false,
+                Change::Inserted => true,
+                Change::Raised(former, amount) => export_amount(former) != export_amount(amount),
+            };
+            if is_changed || open.publishes_all_events {
+                let content = counter.export_content(entry.content);
+                updates.push(SummaryUpdate {
+                    partition,
+                    period: Period { day, generation },
+                    entity: key.entity.clone(),
+                    entry: Entry { content, ..entry },
+                });
+            }
+        }
+        added_bytes += measure_entries(&open.record) - former_bytes;
+        state.heap_bytes += added_bytes;
+        self.heap_bytes += added_bytes;
+    }
+
+    /// Makes every later fact of `entity` in `times` cause an update, even if its counter is saturated. An
+    /// entity and day without an open record needs nothing, because its next record starts empty.
+    pub fn publish_all_events(&mut self, entity: &[u8], times: &Range<i64>) {
+        let partition = get_partition(hash_entity(entity));
+        let days = self.days.range_mut(get_day(times.start)..);
+        for (_, state) in days.take_while(|(day, _)| **day <= get_day(times.end - 1)) {
+            let bucket = state.buckets.get_mut(&partition);
+            if let Some(open) = bucket.and_then(|records| records.get_mut(entity)) {
+                open.publishes_all_events = true;
             }
         }
     }
 
-    /// Returns the newest day before `end_day` that has records.
+    /// Whether `day` has open records.
+    pub fn has_open_records(&self, day: i32) -> bool {
+        self.days
+            .get(&day)
+            .is_some_and(|state| state.heap_bytes > 0)
+    }
+
+    /// Returns the newest day before `end_day` that has had records.
     pub fn find_day_before(&self, end_day: i32) -> Option<i32> {
         Some(*self.days.range(..end_day).next_back()?.0)
     }
 
-    /// Appends the records of `day` and `partition` to the last of `batches`, for the owner that has
-    /// `counters`. It starts another batch whenever that one exceeds [`FULL_BATCH_BYTES`].
+    /// Appends the open records of `day` and `partition` to `batches`, for the owner that has `counters`.
     pub fn export_bucket(
         &self,
         (day, partition): (i32, u16),
@@ -306,113 +386,150 @@ impl SiteTable {
         let Some(bucket) = (self.days.get(&day)).and_then(|day| day.buckets.get(&partition)) else {
             return;
         };
-        let mut writer = BatchWriter::new(batches.pop().unwrap_or_default());
-        let mut exported = Record::default();
-        bucket.visit_records(|entity, record| {
-            for entries in record.0.chunks(MAX_EXPORTED_ENTRIES) {
-                exported.0.clear();
-                exported.0.extend(entries.iter().filter_map(|entry| {
-                    let content = self
-                        .get_counter(entry.counter)?
-                        .export_content(entry.content);
-                    counters.translate_entry(Entry { content, ..*entry })
-                }));
-                exported.normalize_entries();
-                if writer.output.len() > FULL_BATCH_BYTES {
-                    batches.push(std::mem::take(&mut writer).output);
-                }
-                writer.put_record(day, entity, &exported);
+        let mut exporter = Exporter::new(self, counters, batches);
+        for (entity, open) in bucket {
+            let generation = open.generation;
+            exporter.put_record(Period { day, generation }, entity, &open.record);
+        }
+        exporter.finish();
+    }
+
+    /// Appends the records of `segment` in the sorted `partitions` to `batches`, for the owner that has
+    /// `counters`. Returns `None` if `segment` is malformed.
+    pub fn export_segment(
+        &self,
+        (segment, partitions): (&[u8], &[u16]),
+        counters: &CounterMap,
+        batches: &mut Vec<Vec<u8>>,
+    ) -> Option<()> {
+        let (mut exporter, mut record) =
+            (Exporter::new(self, counters, batches), Record::default());
+        let result = visit_records(segment, |period, entity, body| {
+            if (partitions.binary_search(&get_partition(hash_entity(entity)))).is_ok() {
+                record.0.clear();
+                visit_entries(body, |entry| record.0.push(entry))?;
+                exporter.put_record(period, entity, &record);
             }
+            Some(())
         });
-        batches.push(writer.output);
+        exporter.finish();
+        result
     }
 
     /// Drops the days before `first_day`, and ignores their facts from now on. A lower value than the
     /// last restores nothing.
     pub fn expire_days(&mut self, first_day: i32) {
         self.first_day = first_day.max(i32::MIN + 1);
-        self.days = self.days.split_off(&self.first_day);
+        while let Some(day) = self.find_day_before(self.first_day) {
+            self.remove_day(day);
+        }
     }
 
-    /// Merges the slices of some open buckets before `end_day`, and packs them. Returns whether there were any.
-    pub fn pack_buckets(&mut self, end_day: i32) -> bool {
-        /// A few milliseconds.
-        const RECORDS_PER_CALL: usize = 4096;
+    /// Forgets `day`, whose segments the caller discards too.
+    pub fn remove_day(&mut self, day: i32) {
+        self.heap_bytes -= self.days.remove(&day).map_or(0, |state| state.heap_bytes);
+    }
+
+    /// Returns an estimate of the memory of the open records.
+    pub fn get_heap_bytes(&self) -> usize {
+        self.heap_bytes
+    }
+
+    /// Returns a number that rises with each call that changes a record.
+    pub fn get_change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    /// Iterates over the days with open records, and the change count of the last new fact of each.
+    pub fn iter_open_days(&self) -> impl Iterator<Item = (i32, u64)> {
+        let days = self.days.iter().filter(|(_, state)| state.heap_bytes > 0);
+        days.map(|(day, state)| (*day, state.changed_at))
+    }
+
+    /// Returns the records to seal in order to free memory: the least recently changed of the large days
+    /// before `first_open_day`, or else the idle records of the largest day.
+    pub fn choose_sealing(&self, first_open_day: i32) -> Option<(i32, Sealing)> {
+        const MIN_SHARE_DIVISOR: usize = 16;
+        let closed = (self.days.range(..first_open_day))
+            .filter(|(_, state)| state.heap_bytes > self.heap_bytes / MIN_SHARE_DIVISOR)
+            .filter(|(_, state)| state.changed_at < self.change_count)
+            .min_by_key(|(_, state)| state.changed_at);
+        let largest = self.days.iter().max_by_key(|(_, state)| state.heap_bytes);
+        (closed.map(|(day, _)| (*day, Sealing::All)))
+            .or(largest.map(|(day, _)| (*day, Sealing::Idle)))
+    }
+
+    /// Removes some open records of `day`, and returns them as a segment, which may be empty.
+    pub fn seal_records(&mut self, day: i32, sealing: Sealing) -> Vec<u8> {
+        let Some(state) = self.days.get_mut(&day) else {
+            return Vec::new();
+        };
         let get_counter =
             |slot: u32| Some(&self.plan.counters[self.counters_by_slot[slot as usize]?]);
-        let mut record_count = 0;
-        for (day, state) in (self.days.range_mut(..end_day)).filter(|(_, state)| state.is_open) {
-            for bucket in state.buckets.values_mut() {
-                if record_count >= RECORDS_PER_CALL {
+        let (mut writer, mut visited_count, mut freed_bytes) = (BatchWriter::default(), 0, 0);
+        let first_partition = std::mem::take(&mut state.next_partition);
+        for partition in state.list_partitions(first_partition) {
+            if writer.output.len() >= FULL_SEGMENT_BYTES || visited_count >= MAX_VISITED_RECORDS {
+                state.next_partition = partition;
+                break;
+            }
+            let mut records = state.buckets.remove(&partition).unwrap_or_default();
+            visited_count += records.len();
+            records.retain(|entity, open| {
+                if std::mem::take(&mut open.is_recent) && sealing == Sealing::Idle {
                     return true;
-                } else if let Bucket::Open(records) = bucket {
-                    record_count += records.len();
-                    (records.values_mut()).for_each(|record| record.merge_slices(get_counter));
-                    *bucket = Bucket::Packed(bucket.encode_records(*day));
-                    state.is_unsaved = true;
                 }
-            }
-            state.is_open = false;
-        }
-        record_count > 0
-    }
-
-    /// Returns the days that have changed since they were saved or restored.
-    pub fn list_unsaved_days(&self) -> Vec<i32> {
-        let unsaved = self.days.iter().filter(|(_, state)| state.is_unsaved);
-        unsaved.map(|(day, _)| *day).collect()
-    }
-
-    /// Returns the records of `day`, for [`Self::restore_day`].
-    pub fn save_day(&mut self, day: i32) -> Vec<u8> {
-        let state = self.days.entry(day).or_default();
-        state.is_unsaved = false;
-        let batches = Vec::from_iter(
-            state
-                .buckets
-                .values()
-                .map(|bucket| bucket.encode_records(day)),
-        );
-        let buckets =
-            (state.buckets.iter().zip(&batches)).map(|((partition, bucket), batch)| SavedBucket {
-                partition: *partition,
-                is_open: matches!(bucket, Bucket::Open(_)),
-                batch,
+                freed_bytes += measure_slot(entity) + measure_entries(&open.record);
+                if sealing == Sealing::All {
+                    open.record.merge_slices(get_counter);
+                }
+                let generation = open.generation;
+                writer.put_record(Period { day, generation }, entity, &open.record);
+                false
             });
-        serialize_value(&Vec::from_iter(buckets))
-    }
-
-    /// Replaces `day`. The caller has checked that `bytes` are from [`Self::save_day`] of a table whose
-    /// slots it has passed to [`Self::new`].
-    pub fn restore_day(&mut self, day: i32, bytes: &[u8]) -> Option<()> {
-        let mut state = Day::default();
-        for saved in postcard::from_bytes::<Vec<SavedBucket<'_>>>(bytes).ok()? {
-            let mut bucket = Bucket::Packed(saved.batch.into());
-            if saved.is_open {
-                bucket.open_records();
-                state.is_open = true;
-            }
-            state.buckets.insert(saved.partition, bucket);
+            records.shrink_to_fit();
+            (state.buckets).extend((!records.is_empty()).then_some((partition, records)));
         }
-        self.days.insert(day, state);
-        Some(())
+        state.buckets.shrink_to_fit();
+        state.generation += u32::from(freed_bytes > 0);
+        state.heap_bytes -= freed_bytes;
+        self.heap_bytes -= freed_bytes;
+        writer.output
     }
 
-    /// Returns an estimate of the heap memory. It reads all open records.
-    pub fn measure_heap_bytes(&self) -> usize {
-        let measure_record = |record: &Record| {
-            usize::from(record.0.spilled()) * record.0.capacity() * size_of::<Entry>()
+    /// Returns the open records of `day` from `first_partition` on as a segment, without sealing them,
+    /// and the partition from which another must follow.
+    pub fn copy_records(&self, day: i32, first_partition: u16) -> (Vec<u8>, Option<u16>) {
+        let Some(state) = self.days.get(&day) else {
+            return (Vec::new(), None);
         };
-        let measure_bucket = |bucket: &Bucket| match bucket {
-            Bucket::Packed(batch) => batch.len(),
-            Bucket::Open(records) => {
-                records.capacity() * 8 / 7 * (size_of::<(CompactBytes, Record)>() + 1)
-                    + records.values().map(measure_record).sum::<usize>()
+        let mut writer = BatchWriter::default();
+        for partition in state.list_partitions(first_partition) {
+            if writer.output.len() >= FULL_SEGMENT_BYTES {
+                return (writer.output, Some(partition));
             }
-        };
-        let buckets = self.days.values().flat_map(|day| day.buckets.values());
-        buckets
-            .map(|bucket| 2 * size_of::<Bucket>() + measure_bucket(bucket))
-            .sum()
+            for (entity, open) in &state.buckets[&partition] {
+                let generation = open.generation;
+                writer.put_record(Period { day, generation }, entity, &open.record);
+            }
+        }
+        (writer.output, None)
+    }
+
+    /// Returns a generation of `day` that is above those of all its records.
+    pub fn get_next_generation(&self, day: i32) -> u32 {
+        self.days.get(&day).map_or(0, |state| state.generation + 1)
+    }
+
+    /// Notes that an earlier table has left segments of `day`, and returned `generation` from
+    /// [`Self::get_next_generation`] after them.
+    pub fn restore_day(&mut self, day: i32, generation: u32) {
+        self.days.entry(day).or_default().generation = generation;
+    }
+
+    /// Numbers the generations from `generation`, so that an owner adds the records to those of another
+    /// table on the same feed.
+    pub fn set_first_generation(&mut self, generation: u32) {
+        self.first_generation = generation;
     }
 }

@@ -23,6 +23,7 @@ struct Holder {
     /// Batches that the owner has yet to receive.
     in_transit: Vec<Vec<u8>>,
     partitions: BTreeSet<u16>,
+    segments: Vec<Vec<u8>>,
 }
 
 /// A holder for each node that has facts, and the owner of all partitions.
@@ -34,10 +35,13 @@ struct Ring {
     /// The holders to which each watch has extended.
     watches: BTreeMap<Episode, BTreeSet<u64>>,
     sent_bytes: usize,
+    /// The memory limit of each new owner.
+    max_owner_bytes: usize,
 }
 
-fn create_owner(plan: &Arc<SummaryPlan>) -> FleetTable {
+fn create_owner(plan: &Arc<SummaryPlan>, max_heap_bytes: usize) -> FleetTable {
     let mut owner = FleetTable::new(plan.clone());
+    owner.set_spill(Box::new(MemoryIndex::default()), max_heap_bytes);
     owner.set_partitions(&Vec::from_iter(0..PARTITION_COUNT));
     owner
 }
@@ -51,6 +55,18 @@ impl Holder {
                 (self.table).export_bucket((day, *partition), &self.counters, &mut self.in_transit);
             }
         }
+        let partitions = Vec::from_iter(0..PARTITION_COUNT);
+        for segment in &self.segments {
+            (self.table)
+                .export_segment((segment, &partitions), &self.counters, &mut self.in_transit)
+                .unwrap();
+        }
+    }
+
+    fn seal_records(&mut self, sealing: Sealing) {
+        for (day, _) in Vec::from_iter(self.table.iter_open_days()) {
+            self.segments.push(self.table.seal_records(day, sealing));
+        }
     }
 
     fn restart_table(&mut self, plan: &Arc<SummaryPlan>) {
@@ -58,7 +74,10 @@ impl Holder {
         let mut day = i32::MAX;
         while let Some(earlier) = self.table.find_day_before(day) {
             day = earlier;
-            table.restore_day(day, &self.table.save_day(day)).unwrap();
+            let (segment, next_partition) = self.table.copy_records(day, 0);
+            assert_eq!(next_partition, None);
+            self.segments.push(segment);
+            table.restore_day(day, self.table.get_next_generation(day));
         }
         self.table = table;
     }
@@ -66,14 +85,27 @@ impl Holder {
 
 impl Ring {
     fn new(rules: &Arc<RuleSet>) -> Self {
+        Self::with_limit(rules, usize::MAX)
+    }
+
+    /// Half of the owners spill, some of them after every batch.
+    fn with_random_limit(rules: &Arc<RuleSet>, random: &mut ChaCha8Rng) -> Self {
+        Self::with_limit(
+            rules,
+            choose_one(random, &[0, 1500, usize::MAX, usize::MAX]),
+        )
+    }
+
+    fn with_limit(rules: &Arc<RuleSet>, max_owner_bytes: usize) -> Self {
         let plan = Arc::new(SummaryPlan::new(rules.clone()));
         Self {
-            owner: create_owner(&plan),
+            owner: create_owner(&plan, max_owner_bytes),
             plan,
             holders: BTreeMap::new(),
             early_from_ms: i64::MAX,
             watches: BTreeMap::new(),
             sent_bytes: 0,
+            max_owner_bytes,
         }
     }
 
@@ -87,6 +119,7 @@ impl Ring {
                     feed: self.owner.open_feed(),
                     in_transit: Vec::new(),
                     partitions: BTreeSet::new(),
+                    segments: Vec::new(),
                 }
             });
             let mut updates = Vec::new();
@@ -108,7 +141,7 @@ impl Ring {
 
     /// A new owner knows nothing of the earlier candidates.
     fn replace_owner(&mut self) {
-        self.owner = create_owner(&self.plan);
+        self.owner = create_owner(&self.plan, self.max_owner_bytes);
         self.watches.clear();
         for holder in self.holders.values_mut() {
             holder.feed = self.owner.open_feed();
@@ -134,7 +167,8 @@ impl Ring {
             return;
         };
         match random.random_range(0..8) {
-            0 | 1 => while holder.table.pack_buckets(i32::MAX) {},
+            0 => holder.seal_records(Sealing::All),
+            1 => holder.seal_records(Sealing::Idle),
             2 | 3 => while self.owner.sweep_shard(i32::MIN..i32::MAX) {},
             4 => holder.send_all_records(),
             5 => self.reconnect_holder(node),
@@ -164,7 +198,9 @@ impl Ring {
             (self.owner.merge_batch(feed, &batch, random.random())).unwrap();
             (self.owner).evaluate_entity(true, self.early_from_ms, &mut candidates);
         }
-        while (self.owner).evaluate_entity(false, self.early_from_ms, &mut candidates) {}
+        while (self.owner).evaluate_entity(false, self.early_from_ms, &mut candidates)
+            || self.owner.requeue_shard().is_some()
+        {}
         for candidate in candidates {
             let holders = self.holders.iter();
             let holders = holders.filter(|(_, holder)| candidate.feeds.contains(&holder.feed));
@@ -207,7 +243,7 @@ pub fn assert_episodes_are_candidates(
     facts: &[Fact],
     (seed, random): (u64, &mut ChaCha8Rng),
 ) -> usize {
-    let mut ring = Ring::new(rules);
+    let mut ring = Ring::with_random_limit(rules, random);
     for facts in facts.chunks(facts.len().div_ceil(4).max(1)) {
         ring.inject_fault(random);
         ring.add_facts(facts, ALL_SLOTS);
@@ -277,7 +313,7 @@ fn every_episode_is_watched_at_each_of_its_holders_despite_late_events_copies_an
     for (seed, mut random) in iterate_seeds(400) {
         let (definition, events) = generate_scaled_case(&mut random);
         let rules = compile_definition(&definition);
-        let mut ring = Ring::new(&rules);
+        let mut ring = Ring::with_random_limit(&rules, &mut random);
         let mut end = 0;
         for batch in events.chunks(events.len() / 4) {
             for event in batch.chunks(3) {
@@ -312,7 +348,7 @@ fn every_episode_of_a_changed_rule_is_watched() {
         }
         let [former_rules, rules] = [&former, &definition].map(compile_definition);
         let (earlier, later) = events.split_at(events.len() / 2);
-        let mut ring = Ring::new(&former_rules);
+        let mut ring = Ring::with_random_limit(&former_rules, &mut random);
         ring.add_facts(&extract_facts(&former_rules, earlier), ALL_SLOTS);
         (0..4).for_each(|_| ring.inject_fault(&mut random));
         let former_counters = ring.plan.list_counters();
@@ -472,13 +508,7 @@ fn merged_slices_count_exactly_the_fullest_timespan() {
                 origins.acknowledge_event(1, time_ms, r#""kind":"a","source.ip":"10.0.0.1""#);
             ring.add_facts(&facts, ALL_SLOTS);
         }
-        assert!(
-            ring.holders
-                .get_mut(&1)
-                .unwrap()
-                .table
-                .pack_buckets(i32::MAX)
-        );
+        ring.holders.get_mut(&1).unwrap().seal_records(Sealing::All);
         ring.replace_owner();
         ring.deliver_batches(&mut ChaCha8Rng::seed_from_u64(0));
         assert_eq!(ring.watches.len(), watch_count);
@@ -541,4 +571,98 @@ fn a_replaced_feed_counts_no_longer_and_a_damaged_batch_causes_no_panic() {
         ring.owner.evaluate_entity(true, 0, &mut Vec::new());
     }
     assert!((10_000..20_000).contains(&refused_count));
+}
+
+/// Returns the facts of one event of the address with `number`.
+fn build_event(origins: &mut Origins, (node, time_ms): (u64, i64), number: u32) -> Vec<Fact> {
+    let address = std::net::Ipv4Addr::from((11 << 24) + number);
+    origins.acknowledge_event(
+        node,
+        time_ms,
+        &format!(r#""kind":"a","source.ip":"{address}""#),
+    )
+}
+
+#[test]
+fn a_flood_of_distinct_keys_stays_within_the_memory_limits_and_hides_no_episode() {
+    const MAX_BYTES: usize = 200_000;
+    const KEY_COUNT: u32 = 20_000;
+    let rules = compile_rule(
+        "type: event_count, rules: [a], group-by: [source.ip], timespan: 1d, condition: {gte: 3}",
+    );
+    let (mut ring, mut origins) = (Ring::with_limit(&rules, MAX_BYTES), Origins::new(&rules));
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    // Each event of an episode comes after the former has left the memory of its holder and of the owner.
+    for (round, node, step) in [(0, 1, 1), (1, 1, 10), (2, 2, 100)] {
+        for numbers in Vec::from_iter((0..KEY_COUNT).step_by(step)).chunks(100) {
+            for number in numbers {
+                let facts = build_event(&mut origins, (node, START_MS + round), *number);
+                ring.add_facts(&facts, ALL_SLOTS);
+            }
+            let holder = ring.holders.get_mut(&node).unwrap();
+            while holder.table.get_heap_bytes() > MAX_BYTES {
+                let (day, sealing) = holder.table.choose_sealing(i32::MIN).unwrap();
+                (holder.segments).push(holder.table.seal_records(day, sealing));
+            }
+            ring.deliver_batches(&mut random);
+            assert!(ring.owner.measure_usage().1 < 2 * MAX_BYTES);
+        }
+    }
+    let watches = std::mem::take(&mut ring.watches);
+    assert_eq!(watches.len(), KEY_COUNT as usize / 100);
+    ring.replace_owner();
+    ring.deliver_batches(&mut random);
+    assert_eq!(ring.watches, watches);
+}
+
+#[test]
+fn a_deferred_episode_and_an_event_of_a_saturated_key_that_publishes_all_are_candidates_again() {
+    let rules = compile_rule(
+        "type: event_count, rules: [a], group-by: [source.ip], timespan: 1h, condition: {gte: 2}",
+    );
+    for max_owner_bytes in [0, usize::MAX] {
+        let (mut ring, mut origins) = (
+            Ring::with_limit(&rules, max_owner_bytes),
+            Origins::new(&rules),
+        );
+        let facts = build_event(&mut origins, (1, START_MS), 1);
+        let episode = rules.rules()[0].get_episode(&facts[0].contribution.key, START_MS);
+        let take_candidate = |ring: &mut Ring, event_count| {
+            (0..event_count).for_each(|_| ring.add_facts(&facts, ALL_SLOTS));
+            ring.deliver_batches(&mut ChaCha8Rng::seed_from_u64(0));
+            ring.watches.remove(&episode).is_some()
+        };
+        assert!(take_candidate(&mut ring, 2) && !take_candidate(&mut ring, 1));
+        ring.owner.defer_episode(&episode);
+        assert!(take_candidate(&mut ring, 0) && !take_candidate(&mut ring, 0));
+        ring.owner.queue_key(&episode.key, START_MS);
+        assert!(take_candidate(&mut ring, 0));
+        let table = &mut ring.holders.get_mut(&1).unwrap().table;
+        table.publish_all_events(&episode.key.entity, &episode.get_time_range());
+        assert!(take_candidate(&mut ring, 1));
+    }
+}
+
+/// The owner used to decode the entity's whole day at each change, which took minutes here.
+#[test]
+fn a_busy_entity_under_a_rule_of_seconds_costs_one_part_of_its_day_for_each_change() {
+    let correlations = [("short", "10s", 13), ("long", "1d", 1_000_000)].map(|(name, timespan, count)| {
+        format_rule(name, &format!(
+            "type: event_count, rules: [a], group-by: [source.ip], timespan: {timespan}, condition: {{gte: {count}}}"
+        ))
+    });
+    let rules = try_compile_rules(&correlations.concat()).unwrap();
+    let (mut ring, mut origins) = (Ring::new(&rules), Origins::new(&rules));
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let burst = (0..3).map(|offset_ms| 20_005_100 + offset_ms);
+    for offset_ms in (0..40_000).map(|second| second * 1000).chain(burst) {
+        ring.add_facts(
+            &build_event(&mut origins, (1, START_MS + offset_ms), 1),
+            ALL_SLOTS,
+        );
+        ring.deliver_batches(&mut random);
+    }
+    let windows = Vec::from_iter(ring.watches.keys().map(|episode| episode.get_time_range()));
+    assert_eq!(windows[0].start, START_MS + 20_000_000);
+    assert!(windows.len() <= 2 && ring.owner.measure_usage().0 > 900);
 }

@@ -15,6 +15,7 @@ pub struct Counters {
     pub head_requests: u64,
     pub feed_records: u64,
     pub watches: u64,
+    pub suspended_watches: u64,
     pub grafts: u64,
     pub link_failures: u64,
     pub deleted_entries: u64,

@@ -537,6 +537,7 @@ impl<'a> Generator<'a> {
                 request(SummaryRequest::Watch { id, selector })
             }
             3 => request(SummaryRequest::RequestPage { id }),
+            4 if self.generate_value() => request(SummaryRequest::Suspend { id }),
             4 => request(SummaryRequest::Unwatch { id }),
             5 => {
                 let episode = hmesh_correlate::Episode {

@@ -454,6 +454,11 @@ impl Mesh {
                 &self.feed_server,
             );
             self.ring.reconcile_owner(&mut self.context);
+            if let Some(summaries) = self.ring.get_summaries() {
+                summaries.suspend_watches(&mut self.context, |episode| {
+                    self.decider.needs_watch(episode) || self.copy_finder.needs_watch(episode)
+                });
+            }
             (self.notifier).reconcile_notices(&mut self.context, &self.replicas, &self.ring);
             self.decider
                 .reconcile_audits(&mut self.context, &mut self.replicas, &mut self.ring);

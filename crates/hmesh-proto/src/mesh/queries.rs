@@ -368,6 +368,7 @@ impl Mesh {
             ("head_requests", "Proofs that had to wait for a signature from a vessel", counts.head_requests),
             ("feed_records", "Summaries and their changes received as a ring owner", counts.feed_records),
             ("watches_started", "Episodes whose facts this node has requested as a ring owner", counts.watches),
+            ("watches_suspended", "Watches without a witness that this ring owner has ended to save memory", counts.suspended_watches),
             ("grafts", "Repairs of the broadcast through a lazy peer", counts.grafts),
             ("link_failures", "Connections and dials that failed", counts.link_failures),
             ("suspicions", "Members that this node found silent", self.context.membership.suspicion_count),

@@ -1,12 +1,13 @@
 //! Feeds of summaries, and watches.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hmesh_correlate::{Episode, SummaryPlan, get_day};
+use hmesh_correlate::{Episode, FleetTable, SiteTable, SummaryPlan, get_day};
 
 use super::*;
-use crate::fleet::summaries::HeldSummaries;
-use crate::wire::PageEnd;
+use crate::fleet::summaries::{ExportCursor, HeldSummaries, SAVE_INTERVAL_MS, UpdateQueue};
+use crate::wire::{PageEnd, SummaryRequest};
 
 const OWNER: HostIndex = 0;
 
@@ -137,19 +138,44 @@ fn a_false_claim_of_a_verdict_only_postpones_the_watch() {
     assert_eq!(fleet.list_watched_hosts(&key), [1]);
 }
 
-/// Opens the saved summaries of the site of [`OWNER`] as a restart does. Returns the number of facts
-/// that it had to read from the logs, if each changed a record, and all records of `key`.
-fn reopen_summaries(fleet: &mut Fleet, key: &Key) -> (usize, Vec<Vec<u8>>) {
+/// Opens the saved summaries of the site of [`OWNER`] as a restart does, and exports them. Returns the
+/// number of facts that it had to read from the logs, if each changed a record, and the days with `key`.
+fn reopen_summaries(fleet: &mut Fleet, key: &Key) -> (usize, usize) {
     let context = &mut fleet.get_mesh(OWNER).context;
     let plan = Arc::new(SummaryPlan::new(context.rules.clone()));
     let mut held = HeldSummaries::open(context, context.identity.site, &plan);
     let (mut updates, mut batches) = (Vec::new(), Vec::new());
-    while held.run_slice(context, &mut updates) {}
-    let counters = held.table.map_counters(&plan.list_counters());
-    for day in get_day(START_MS) - 20..=get_day(START_MS) {
-        (held.table).export_bucket((day, key.get_partition()), &counters, &mut batches);
+    let (counters, partitions) = (
+        held.table.map_counters(&plan.list_counters()),
+        [key.get_partition()],
+    );
+    let days = get_day(START_MS) - 20..=get_day(START_MS);
+    for day in days.clone() {
+        let cursor = &mut ExportCursor::default();
+        while held.export_slice(context, (day, &partitions, cursor), &counters, &mut batches) {}
     }
-    (updates.len(), batches)
+    while held.run_slice(context, &mut updates) {}
+    batches.push(counters.encode_updates(&mut updates));
+    let mut table = FleetTable::new(plan);
+    let feed = table.open_feed();
+    table.set_partitions(&partitions);
+    for batch in batches {
+        table.merge_batch(feed, &batch, false).unwrap();
+    }
+    let starts_ms = days.map(|day| i64::from(day) * DAY_MS);
+    let days = starts_ms
+        .filter(|start_ms| table.list_feeds(key, &(*start_ms..start_ms + DAY_MS)) == [feed]);
+    (updates.len(), days.count())
+}
+
+fn count_open_days(fleet: &mut Fleet) -> usize {
+    let site = fleet.get_identity(OWNER).site;
+    fleet
+        .get_mesh(OWNER)
+        .feed_server
+        .get_table(site)
+        .iter_open_days()
+        .count()
 }
 
 #[test]
@@ -162,17 +188,172 @@ fn a_restart_reads_only_the_entries_after_the_last_save_and_those_of_a_damaged_d
             ..event
         });
     fleet.submit_contributions(OWNER, history.collect());
-    let (read_count, records) = reopen_summaries(&mut fleet, &key);
-    assert_eq!(read_count, 20);
+    assert_eq!(reopen_summaries(&mut fleet, &key), (20, 20));
     fleet.run_for(2 * REPAIR_MS);
-    assert_eq!(reopen_summaries(&mut fleet, &key), (0, records.clone()));
+    assert_eq!(
+        (
+            reopen_summaries(&mut fleet, &key),
+            count_open_days(&mut fleet)
+        ),
+        ((0, 20), 20)
+    );
+    // The next save moves the closed days out of memory.
+    fleet.run_for(SAVE_INTERVAL_MS + 2 * REPAIR_MS);
+    assert!(count_open_days(&mut fleet) <= 2);
     fleet.submit_events(OWNER, &build_key(LARGE_RULE, "later"), 0..2);
-    assert_eq!(reopen_summaries(&mut fleet, &key), (2, records.clone()));
+    assert_eq!(reopen_summaries(&mut fleet, &key), (2, 20));
     let storage = fleet.hosts[OWNER].storage.clone();
     let name = format!("summaries-{:08x}", fleet.get_identity(OWNER).site.0);
+    let is_summary = |file: &&String| file.starts_with(&name);
+    let files = Vec::from_iter(
+        storage
+            .lock_content()
+            .caches
+            .keys()
+            .filter(is_summary)
+            .cloned(),
+    );
+    assert_eq!(files.len(), 21);
     let damage_file = |name: &str| storage.lock_content().caches.get_mut(name).unwrap()[3] ^= 1;
-    damage_file(&format!("{name}-{}", get_day(START_MS) - 5));
-    assert_eq!(reopen_summaries(&mut fleet, &key), (3, records.clone()));
+    damage_file(&files[20]);
+    assert_eq!(reopen_summaries(&mut fleet, &key), (3, 20));
     damage_file(&name);
-    assert_eq!(reopen_summaries(&mut fleet, &key), (22, records));
+    assert_eq!(reopen_summaries(&mut fleet, &key), (22, 20));
+}
+
+/// Starts a fleet whose owners have room for about 400 records and 8 watches.
+fn start_fleet_with_little_memory() -> Fleet {
+    let mut fleet = start_fleet();
+    for host in 0..3 {
+        fleet.hosts[host].config.summary_memory_mib = 1.0 / 16.0;
+        fleet.restart_host(host);
+    }
+    fleet.run_for(REPAIR_MS);
+    fleet
+}
+
+fn submit_to_keys(fleet: &mut Fleet, host: HostIndex, keys: &[Key], events: std::ops::Range<u32>) {
+    let contributions = keys
+        .iter()
+        .flat_map(|key| build_contributions(key, events.clone()));
+    fleet.submit_contributions(host, contributions.collect());
+}
+
+fn build_keys(count: usize) -> Vec<Key> {
+    Vec::from_iter((0..count).map(|index| build_key(SMALL_RULE, &format!("user-{index}"))))
+}
+
+#[test]
+fn a_flood_of_distinct_keys_is_spilled_and_hides_no_episode_from_a_running_or_a_new_owner() {
+    let (mut fleet, keys) = (start_fleet_with_little_memory(), build_keys(3000));
+    submit_to_keys(&mut fleet, 1, &keys, 0..1);
+    fleet.run_for(TIMELY_MS);
+    let (site, mesh) = (fleet.get_identity(1).site, fleet.get_mesh(1));
+    assert!(mesh.feed_server.get_table(site).get_heap_bytes() <= 32 << 10);
+    assert!(
+        mesh.ring
+            .get_summaries()
+            .unwrap()
+            .get_table()
+            .measure_usage()
+            .1
+            <= 80 << 10
+    );
+    for (key, is_restarted) in [(&keys[0], false), (&keys[1], true)] {
+        submit_to_keys(&mut fleet, 1, std::slice::from_ref(key), 1..2);
+        if is_restarted {
+            fleet.run_for(2 * REPAIR_MS);
+            (0..3).for_each(|host| fleet.restart_host(host));
+            fleet.run_for(REPAIR_MS);
+        }
+        fleet.submit_events(2, key, 2..3);
+        fleet.expect_alert(key, TIMELY_MS);
+    }
+}
+
+#[test]
+fn the_watches_stay_within_their_limit_and_a_suspended_one_resumes_at_its_next_event() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 2)]);
+    (1..3).for_each(|host| fleet.suppress_own_verdicts(host));
+    fleet.hosts[OWNER].config.summary_memory_mib = 1.0 / 16.0;
+    fleet.restart_host(OWNER);
+    let keys = build_keys(800);
+    // Each key meets the condition on one node, and its count is saturated.
+    submit_to_keys(&mut fleet, 1, &keys, 0..4);
+    for _ in 0..60 {
+        fleet.run_for(1000);
+        let owner = fleet.get_mesh(OWNER).ring.get_summaries();
+        assert!(owner.is_none_or(|owner| owner.get_watches().count_watches() <= 2 * 256 + 8));
+    }
+    assert!(fleet.get_mesh(OWNER).context.counters.suspended_watches >= 794);
+    let is_suspended = |key: &&Key| fleet.list_watched_hosts(key).is_empty();
+    let key = keys.iter().find(is_suspended).unwrap();
+    fleet.submit_events(2, key, 4..5);
+    fleet.expect_alert(key, TIMELY_MS);
+    submit_to_keys(&mut fleet, 2, &keys, 5..6);
+    keys.iter()
+        .step_by(20)
+        .for_each(|key| fleet.expect_alert(key, 2 * REPAIR_MS));
+}
+
+#[test]
+fn an_event_that_crosses_the_suspension_of_its_watch_resumes_it() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 2)]);
+    (1..3).for_each(|host| fleet.suppress_own_verdicts(host));
+    fleet.hosts[OWNER].config.summary_memory_mib = 0.0;
+    fleet.restart_host(OWNER);
+    // The holder sees the suspension only after the event.
+    fleet.add_filter(OWNER, |_, payload| {
+        if let Payload::Message(Message::SummaryRequest(_, SummaryRequest::Suspend { id })) =
+            payload
+        {
+            *id = u64::MAX;
+        }
+        true
+    });
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(1, &key, 0..4);
+    fleet.run_for(2 * REPAIR_MS);
+    assert!(fleet.get_mesh(OWNER).context.counters.suspended_watches > 0);
+    assert!(fleet.list_watched_hosts(&key).is_empty());
+    fleet.submit_events(2, &key, 4..5);
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn a_storm_of_one_rule_neither_delays_nor_drops_the_change_of_another() {
+    let mut fleet = Fleet::start(&[("port", 1)]);
+    let plan = Arc::new(SummaryPlan::new(fleet.get_mesh(OWNER).get_rules()));
+    let (mut table, mut updates) = (SiteTable::new(plan, Vec::new(), true), Vec::new());
+    for key in [build_key(LARGE_RULE, "quiet")]
+        .iter()
+        .chain(&build_keys(50_000))
+    {
+        let contribution = build_contributions(key, 0..1).remove(0);
+        let source = Default::default();
+        table.add_facts(
+            &[hmesh_correlate::Fact {
+                contribution,
+                source,
+            }],
+            &(0..usize::MAX),
+            &mut updates,
+        );
+    }
+    let (mut queue, mut stale_days) = (UpdateQueue::default(), BTreeSet::new());
+    (updates.iter()).for_each(|update| queue.push_update(update.clone(), &mut stale_days));
+    assert!(queue.pop_updates().contains(&updates[0]) && !queue.is_empty());
+    assert_eq!(stale_days, [get_day(START_MS)].into());
+}
+
+#[test]
+fn the_changes_that_overflow_a_queue_arrive_with_their_day() {
+    let (mut fleet, keys) = (
+        Fleet::start(&[("port-a", 1), ("port-b", 1)]),
+        build_keys(40_000),
+    );
+    submit_to_keys(&mut fleet, 1, &keys, 0..1);
+    fleet.run_for(REPAIR_MS);
+    let owner = fleet.get_mesh(OWNER).ring.get_summaries().unwrap();
+    assert_eq!(owner.get_table().measure_usage().0, keys.len());
 }

@@ -53,6 +53,10 @@ pub enum SummaryRequest {
         episode: Episode,
         priority: Priority,
     },
+    /// Ends the watch of an undecided episode. Each further fact that it selects changes a summary instead.
+    Suspend {
+        id: u64,
+    },
 }
 
 /// What follows a page of a watch's stored facts.

@@ -43,6 +43,9 @@ struct Arguments {
     /// The new owner loads each site this many times, as that many sites.
     #[arg(long, default_value_t = 1)]
     copies: usize,
+    /// The new owner spills the records beyond this much memory.
+    #[arg(long, default_value_t = 256)]
+    owner_megabytes: usize,
 }
 
 /// Returns the result of `operation`, and adds this thread's CPU time to `total_s`.
@@ -108,34 +111,34 @@ fn print_watches(
     );
 }
 
-/// Saves and restores the holders, and loads a new owner from them.
+/// Seals the holders' records, and loads a new owner from the segments.
 fn measure_handoff(
     holders: &mut BTreeMap<u32, Holder>,
     plan: &Arc<SummaryPlan>,
-    copies: usize,
-    last_day: i32,
+    arguments: &Arguments,
 ) {
-    let (mut save_s, mut restore_s, mut export_s, mut merge_s, mut evaluate_s) =
-        (0.0, 0.0, 0.0, 0.0, 0.0);
+    let (mut seal_s, mut export_s, mut merge_s, mut evaluate_s) = (0.0, 0.0, 0.0, 0.0);
     let (mut saved_bytes, mut heap_bytes, mut loaded_bytes, mut candidates) = (0, 0, 0, Vec::new());
     let (mut owner, mut batches_by_day) = (create_table(plan), BTreeMap::<_, Vec<_>>::new());
+    let file_system = Arc::new(hmesh_store::MemoryFileSystem::default());
+    let index = hmesh_store::DiskIndex::open(file_system, hmesh_log::IndexName::Summaries);
+    owner.set_spill(Box::new(index), arguments.owner_megabytes << 20);
+    let partitions = Vec::from_iter(0..PARTITION_COUNT);
     for Holder {
         table, counters, ..
     } in holders.values_mut()
     {
-        while table.pack_buckets(last_day) {}
-        heap_bytes += table.measure_heap_bytes();
-        let mut restored = SiteTable::new(plan.clone(), table.list_slots().to_vec(), true);
-        let feeds = Vec::from_iter((0..copies).map(|_| owner.open_feed()));
-        for day in table.list_unsaved_days() {
+        heap_bytes += table.get_heap_bytes();
+        let feeds = Vec::from_iter((0..arguments.copies).map(|_| owner.open_feed()));
+        loop {
+            let Some((day, _)) = table.iter_open_days().next() else {
+                break;
+            };
             let mut batches = Vec::new();
-            let bytes = measure_cpu(&mut save_s, || table.save_day(day));
-            saved_bytes += bytes.len();
-            measure_cpu(&mut restore_s, || restored.restore_day(day, &bytes));
+            let segment = measure_cpu(&mut seal_s, || table.seal_records(day, Sealing::All));
+            saved_bytes += segment.len();
             measure_cpu(&mut export_s, || {
-                (0..PARTITION_COUNT).for_each(|partition| {
-                    restored.export_bucket((day, partition), counters, &mut batches)
-                })
+                table.export_segment((&segment, &partitions), counters, &mut batches)
             });
             (batches_by_day.entry(day).or_default()).push((feeds.clone(), batches));
         }
@@ -149,13 +152,15 @@ fn measure_handoff(
         }
     }
     measure_cpu(&mut evaluate_s, || {
-        while owner.evaluate_entity(false, i64::MAX, &mut candidates) {}
+        while owner.evaluate_entity(false, i64::MAX, &mut candidates)
+            || owner.requeue_shard().is_some()
+        {}
     });
     let (record_count, owner_bytes) = owner.measure_usage();
     let to_megabytes = |byte_count: usize| byte_count as f64 / 1e6;
     println!(
-        "holders: {:.1} MB of memory, {:.1} MB saved in {save_s:.2} s, restored in {restore_s:.2} s, exported in {export_s:.2} s\n\
-         new owner: {record_count} records, {:.1} MB received, merged in {merge_s:.2} s, evaluated in {evaluate_s:.2} s, \
+        "holders: {:.1} MB if all records are open, {:.1} MB sealed in {seal_s:.2} s, exported in {export_s:.2} s\n\
+         new owner: {record_count} records in memory, {:.1} MB received, merged in {merge_s:.2} s, evaluated in {evaluate_s:.2} s, \
          {:.1} MB of memory, {} candidates",
         to_megabytes(heap_bytes),
         to_megabytes(saved_bytes),
@@ -178,7 +183,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut owners = [false, true].map(|is_early| Owner::new(&rules, &plan, is_early));
     let (mut holders, mut stored, mut totals) =
         (BTreeMap::new(), StoredFacts::new(), Totals::default());
-    let mut last_day = 0;
     loop {
         let (mut facts, mut observations, mut updates) = (Vec::new(), Vec::new(), Vec::new());
         for (observation, origin) in entries.by_ref().take(OBSERVATIONS_PER_STEP) {
@@ -194,7 +198,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let start = facts.len();
             rules.derive_facts(&observation, &origin, &mut facts);
             observations.push((origin, start..facts.len(), 0..0));
-            last_day = get_day(observation.time_ms);
         }
         if observations.is_empty() {
             break;
@@ -267,6 +270,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             print_watches(name, owner, &rules, &totals, truth.as_ref());
         }
     }
-    measure_handoff(&mut holders, &plan, arguments.copies, last_day);
+    measure_handoff(&mut holders, &plan, &arguments);
     Ok(())
 }

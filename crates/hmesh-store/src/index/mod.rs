@@ -124,6 +124,7 @@ impl DiskIndex {
     pub fn open(file_system: Arc<dyn FileSystem>, name: IndexName) -> Self {
         let prefix = match name {
             IndexName::Site(site) => format!("{INDEX_PREFIX}{:08x}-", site.0),
+            IndexName::Summaries => format!("{INDEX_PREFIX}summaries-"),
             IndexName::Ring => RING_INDEX_PREFIX.to_owned(),
         };
         let files = Files {

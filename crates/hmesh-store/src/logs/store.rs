@@ -515,7 +515,7 @@ impl Storage for Store {
         let mut index = DiskIndex::open(self.catalog.file_system.clone(), name);
         index.memtable_capacity = self.options.index_memtable_facts;
         // The ring's index may exceed the budget, and would then have too many runs.
-        if name != IndexName::Ring {
+        if matches!(name, IndexName::Site(_)) {
             index.max_merge_bytes = self.options.max_merge_bytes;
         }
         Box::new(index)

@@ -109,6 +109,12 @@ fn verify_copies(context: &mut Context, episode: &Episode, proof: &Proof) -> BTr
 }
 
 impl Decider {
+    /// Whether the ring has a candidate or an audit of `episode`.
+    pub fn needs_watch(&self, episode: &Episode) -> bool {
+        self.audits.running.contains_key(episode)
+            || self.candidates.contains_key(&(Tier::Ring, episode.clone()))
+    }
+
     /// Makes the audits prove every copy again, because a revocation may have voided some.
     pub fn forget_proven_copies(&mut self) {
         self.audits.proven_copies.clear();

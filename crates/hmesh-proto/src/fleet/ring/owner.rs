@@ -47,8 +47,11 @@ pub struct Owner {
 impl Owner {
     fn new(context: &mut Context) -> Self {
         let index = context.logs.storage.open_index(IndexName::Ring);
+        let mut summaries = SummaryOwner::new(context, index);
+        let index = context.logs.storage.open_index(IndexName::Summaries);
+        summaries.set_spill(context, index);
         Self {
-            summaries: SummaryOwner::new(context, index),
+            summaries,
             holders: BTreeMap::new(),
             partitions: BTreeMap::new(),
             view_hash: 0,

@@ -43,6 +43,8 @@ struct ServedWatch {
     page_length: usize,
     /// Whether the owner has been told that the requested page must wait.
     is_postponed: bool,
+    /// Whether it ends with the requested page.
+    is_suspended: bool,
 }
 
 impl ServedWatch {
@@ -139,6 +141,7 @@ impl KeyServer {
             cursor: None,
             page_length: FIRST_PAGE_FACTS,
             is_postponed: false,
+            is_suspended: false,
         };
         self.watches.insert(id, watch);
         self.request_page(id);
@@ -154,6 +157,18 @@ impl KeyServer {
             self.ids_by_key
                 .extend((!ids.is_empty()).then_some((selector.key, ids)));
         }
+    }
+
+    /// Ends a watch, and returns its selector. A restart may have replaced new facts by a page, which is
+    /// still sent, because it is all that tells the owner of them.
+    pub fn suspend_watch(&mut self, id: u64) -> Option<KeySelector> {
+        let watch = self.watches.get_mut(&id)?;
+        let selector = watch.selector.clone();
+        watch.is_suspended = true;
+        if !self.requested_pages[selector.priority as usize].contains(&id) {
+            self.remove_watch(id);
+        }
+        Some(selector)
     }
 
     pub fn request_page(&mut self, id: u64) {
@@ -289,6 +304,9 @@ impl KeyServer {
         })?;
         if end != PageEnd::Postponed {
             self.requested_pages[priority as usize].remove(&id);
+            if self.watches[&id].is_suspended {
+                self.remove_watch(id);
+            }
         }
         Some(self.build_reply(priority, &facts, Some((id, end))))
     }

@@ -13,12 +13,15 @@ mod owner;
 mod queries;
 mod served_feed;
 mod server;
+mod update_queue;
 mod watches;
 
 #[cfg(test)]
-pub use self::held::HeldSummaries;
+pub use self::held::{ExportCursor, HeldSummaries, SAVE_INTERVAL_MS};
 pub use self::owner::{Delivery, SummaryOwner};
 pub use self::server::SummaryServer;
+#[cfg(test)]
+pub use self::update_queue::UpdateQueue;
 
 use hmesh_correlate::get_day;
 

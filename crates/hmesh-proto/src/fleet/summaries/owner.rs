@@ -30,6 +30,8 @@ const EARLY_AGE_MS: i64 = 60_000;
 const ENTITIES_PER_SLICE: usize = 1024;
 /// A new owner has a feed of every reachable site within this time.
 const DIAL_TIME_MS: i64 = 5000;
+/// A watch and its part of the decider's state take about 2 kB, and all together a quarter as much as the table.
+const TABLE_BYTES_PER_WATCH: usize = 8192;
 const SWEEP_INTERVAL_MS: i64 = 600_000;
 /// The index keeps the facts of ended watches until it has this many bytes, and twice as many as the
 /// running watches had loaded. Then it is emptied, and those load their facts again.
@@ -51,6 +53,15 @@ pub(super) struct SummaryFeed {
     loaded_record_count: usize,
     /// By [`Priority`].
     decoders: [Decoder; 2],
+}
+
+/// Which changes are evaluated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Evaluation {
+    Live,
+    Backlog,
+    /// Those of a requeued shard. Its candidates are not deferred again, so each gets its turn.
+    Deferred,
 }
 
 /// What a reply has brought for the decider.
@@ -82,11 +93,6 @@ pub struct SummaryOwner {
     loaded_index_bytes: Option<u64>,
 }
 
-fn create_table(context: &Context) -> (FleetTable, Vec<CounterId>) {
-    let plan = Arc::new(SummaryPlan::new(context.rules.clone()));
-    (FleetTable::new(plan.clone()), plan.list_counters())
-}
-
 /// Returns the times of the facts that decide `episode`, and whether it is within its rule's scope.
 fn get_watched_times(rules: &RuleSet, episode: &Episode) -> Option<Range<i64>> {
     let (key, window_ms) = (&episode.key, episode.get_time_range());
@@ -99,22 +105,28 @@ fn get_watched_times(rules: &RuleSet, episode: &Episode) -> Option<Range<i64>> {
 impl SummaryOwner {
     /// Creates an owner without partitions, and empties `index` for its facts.
     pub fn new(context: &Context, index: Box<dyn EvidenceIndex>) -> Self {
-        let (table, counters) = create_table(context);
+        let plan = Arc::new(SummaryPlan::new(context.rules.clone()));
+        let max_watches = context.config.get_summary_memory_bytes() / TABLE_BYTES_PER_WATCH;
         let mut engine = Engine::new(context.rules.clone(), index);
         engine.clear();
         Self {
             engine,
-            table,
-            counters,
+            counters: plan.list_counters(),
+            table: FleetTable::new(plan),
             ranks: BTreeMap::new(),
             feeds: BTreeMap::new(),
-            watches: Watches::default(),
             acquired_ms: context.clock_ms,
+            watches: Watches::new(max_watches),
             first_day: i32::MIN,
             discarded_end_ms: i64::MIN,
             next_sweep_ms: context.clock_ms + SWEEP_INTERVAL_MS,
             loaded_index_bytes: None,
         }
+    }
+
+    /// Empties `index`, and moves the records to it that exceed the memory limit.
+    pub fn set_spill(&mut self, context: &Context, index: Box<dyn EvidenceIndex>) {
+        (self.table).set_spill(index, context.config.get_summary_memory_bytes());
     }
 
     fn send_requests(&mut self, context: &mut Context) {
@@ -142,7 +154,9 @@ impl SummaryOwner {
         }
         self.ranks.clear();
         self.discarded_end_ms = i64::MIN;
-        (self.table, self.counters) = create_table(context);
+        let plan = Arc::new(SummaryPlan::new(context.rules.clone()));
+        self.counters = plan.list_counters();
+        self.table.reset(plan);
         self.clear_index();
         self.engine.set_rules(context.rules.clone());
         self.engine.expire(i64::MIN);
@@ -170,6 +184,12 @@ impl SummaryOwner {
             tracing::debug!("reloading the summaries, since the retention start has moved back");
             self.reset_feeds(context);
         }
+        // While the disk refuses writes, the index would only overflow again.
+        if self.table.needs_reload() && context.durability.failure.is_none() {
+            tracing::warn!("reloading the summaries, since those on disk are damaged or outdated");
+            self.reset_feeds(context);
+        }
+        self.table.set_time(context.unix_ms);
         let is_changed = !(ranks.clone().map(|rank| rank.0)).eq(self.ranks.keys().copied());
         if is_changed || !(ranks.clone().map(|rank| rank.1)).eq(self.ranks.values().copied()) {
             let former = std::mem::replace(&mut self.ranks, ranks.collect());
@@ -250,7 +270,7 @@ impl SummaryOwner {
                 feed.has_claims |= !is_live;
                 context.counters.feed_records += count as u64;
                 feed.loaded_record_count += usize::from(!is_live && !feed.is_complete) * count;
-                self.evaluate_entities(context, true, usize::MAX);
+                self.evaluate_entities(context, Evaluation::Live, usize::MAX);
             }
             SummaryReply::Decided(prefixes) => self.watches.add_claims(site, prefixes),
             SummaryReply::Complete(is_complete) => {
@@ -276,7 +296,7 @@ impl SummaryOwner {
                     return None;
                 };
                 context.counters.feed_facts[priority as usize] += facts.len() as u64;
-                self.insert_facts(site, &facts, page, clock_ms);
+                self.insert_facts(context, site, &facts, page);
                 let is_backlog = priority == Priority::Backlog && page.is_none();
                 delivery = Some(Delivery::Facts { is_backlog });
             }
@@ -287,16 +307,25 @@ impl SummaryOwner {
 
     fn insert_facts(
         &mut self,
+        context: &Context,
         site: SiteId,
         facts: &[Fact],
         page: Option<(u64, PageEnd)>,
-        clock_ms: i64,
     ) {
         self.engine.insert_facts(facts);
+        // These facts may have crossed the suspension of their watch, and have changed no summary.
+        if self.watches.may_have_suspended() && page.is_none_or(|(id, _)| !self.watches.has_id(id))
+        {
+            for Fact { contribution, .. } in facts {
+                self.table
+                    .queue_key(&contribution.key, contribution.time_ms);
+            }
+            self.evaluate_entities(context, Evaluation::Live, usize::MAX);
+        }
         let Some((id, end)) = page else {
             return (facts.iter()).for_each(|fact| {
                 self.watches
-                    .record_new_fact(&fact.contribution.key, clock_ms)
+                    .record_new_fact(&fact.contribution.key, context.clock_ms)
             });
         };
         let progress = SiteProgress {
@@ -304,20 +333,29 @@ impl SummaryOwner {
             oldest_ms: facts.iter().map(|fact| fact.contribution.time_ms).min(),
         };
         // The engine may have had these facts before the watch, and even an empty page can close a gap.
-        if let Some(episode) = self.watches.handle_page(site, id, progress) {
+        if let Some(episode) = self
+            .watches
+            .handle_page((site, id), progress, context.clock_ms)
+        {
             self.engine.reopen_episode(episode);
         }
     }
 
     /// Evaluates up to `limit` entities. Returns whether more may remain.
-    fn evaluate_entities(&mut self, context: &Context, is_live: bool, limit: usize) -> bool {
+    fn evaluate_entities(
+        &mut self,
+        context: &Context,
+        evaluation: Evaluation,
+        limit: usize,
+    ) -> bool {
+        let is_live = evaluation == Evaluation::Live;
         let (early_from_ms, mut candidates) = (context.unix_ms - EARLY_AGE_MS, Vec::new());
         let has_more = (0..limit)
             .all(|_| (self.table).evaluate_entity(is_live, early_from_ms, &mut candidates));
         // Most episodes of stored records are decided, which another site's list may be about to show.
         let awaits_claims = !is_live && !candidates.is_empty() && self.may_lack_claims(context);
         for candidate in candidates {
-            self.add_candidate(context, candidate, is_live, awaits_claims);
+            self.add_candidate(context, candidate, evaluation, awaits_claims);
         }
         self.watches.start_due_watches(context.clock_ms);
         has_more
@@ -329,13 +367,42 @@ impl SummaryOwner {
                 .any(|feed| !feed.has_claims || context.links.get(feed.connection).is_none())
     }
 
+    /// Evaluates the entities of some shards whose changes or candidates had no room. Returns whether
+    /// more may remain.
+    fn evaluate_deferred_shards(&mut self, context: &Context) -> bool {
+        let mut cost = 0;
+        while cost < ENTITIES_PER_SLICE {
+            let Some(count) = (self.watches.has_spare_room())
+                .then(|| self.table.requeue_shard())
+                .flatten()
+            else {
+                return false;
+            };
+            self.evaluate_entities(context, Evaluation::Deferred, count);
+            cost += count + 1;
+        }
+        true
+    }
+
+    /// See [`Watches::suspend_watches`]. `is_needed` selects the episodes on which other parts work.
+    pub fn suspend_watches(&mut self, context: &mut Context, is_needed: impl Fn(&Episode) -> bool) {
+        if !self.engine.has_work() && self.engine.count_waiting_candidates() == 0 {
+            let is_needed =
+                |episode: &Episode| self.engine.has_queued_copies(episode) || is_needed(episode);
+            context.counters.suspended_watches +=
+                self.watches.suspend_watches(context.clock_ms, is_needed);
+            self.send_requests(context);
+        }
+    }
+
     fn add_candidate(
         &mut self,
         context: &Context,
         candidate: SummaryCandidate,
-        is_live: bool,
+        evaluation: Evaluation,
         awaits_claims: bool,
     ) -> Option<()> {
+        let is_live = evaluation == Evaluation::Live;
         let SummaryCandidate { episode, feeds } = candidate;
         let end_ms = episode.get_time_range().end;
         if self.watches.is_decided(&episode) {
@@ -354,6 +421,11 @@ impl SummaryOwner {
                 false => Priority::Backlog,
             },
         };
+        if evaluation != Evaluation::Deferred && !self.watches.has_room(&episode, &selector) {
+            self.table.defer_episode(&episode);
+            return None;
+        }
+        // Most episodes of stored records are decided, which another site's list may be about to show.
         let wait_ms = *self.ranks.get(&episode.key.get_partition())? as i64 * RANK_WAIT_MS
             + i64::from(feeds.len() == 1) * SINGLE_SITE_WAIT_MS
             + i64::from(awaits_claims) * VERDICT_TRANSIT_MS;
@@ -369,7 +441,9 @@ impl SummaryOwner {
         } else if self.engine.has_work() {
             self.engine.run_work();
         }
-        let mut has_work = self.evaluate_entities(context, false, ENTITIES_PER_SLICE);
+        let mut has_work = self.evaluate_entities(context, Evaluation::Backlog, ENTITIES_PER_SLICE)
+            || self.evaluate_deferred_shards(context);
+        has_work |= self.table.run_index_work();
         if !has_work && context.clock_ms >= self.next_sweep_ms {
             has_work = (self.table).sweep_shard(self.first_day..get_first_open_day(context));
             if !has_work {

@@ -10,8 +10,8 @@ use super::SummaryOwner;
 use crate::wire::PageEnd;
 
 impl SummaryOwner {
-    pub fn get_table(&self) -> &FleetTable {
-        &self.table
+    pub fn get_table(&mut self) -> &mut FleetTable {
+        &mut self.table
     }
 
     /// Returns the sites of `feeds`, which are sorted.
@@ -24,15 +24,16 @@ impl SummaryOwner {
 
     /// Returns the sites that may have facts of `key` in `times` which the ring's index lacks.
     pub fn list_unloaded_sites(
-        &self,
+        &mut self,
         rule: &Rule,
         key: &Key,
         times: &Range<i64>,
     ) -> BTreeSet<SiteId> {
+        let feeds = self.table.list_feeds(key, times);
         let episode = rule.get_episode(key, times.end - 1);
         let watch = (self.watches.get_watch(&episode))
             .filter(|_| rule.get_evidence_times(&episode).start <= times.start);
-        let mut sites = self.list_feed_sites(&self.table.list_feeds(key, times));
+        let mut sites = self.list_feed_sites(&feeds);
         sites.retain(|site| {
             watch.and_then(|watch| watch.sites.get(site)?.end) != Some(PageEnd::Complete)
         });

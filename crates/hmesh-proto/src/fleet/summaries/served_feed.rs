@@ -3,20 +3,19 @@
 //! Every batch carries states of counters that only rise, so the stored records and the changes need
 //! no order between them, and anything can be sent again.
 
+use std::collections::BTreeSet;
+
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{CounterId, CounterMap, FULL_BATCH_BYTES, PARTITION_COUNT, SummaryUpdate};
-use hmesh_identity::SiteId;
 
-use super::held::HeldSummaries;
+use super::held::{ExportCursor, HeldSummaries};
 use super::key_server::KeyServer;
+use super::update_queue::UpdateQueue;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::link::{Links, SiteStatusCursor, SubscriptionKey};
 use crate::wire::{Message, Priority, SummaryReply};
 
-/// With more changes waiting for the link, all records are sent again instead.
-const MAX_QUEUED_UPDATES: usize = 32_768;
-const UPDATES_PER_MESSAGE: usize = 1024;
 const PREFIXES_PER_MESSAGE: usize = 4096;
 /// The interval of [`SummaryReply::ReceivingBacklog`], well below a backlog's longest pause.
 const BACKLOG_REPORT_INTERVAL_MS: i64 = 500;
@@ -26,7 +25,23 @@ struct Snapshot {
     partitions: Vec<u16>,
     /// The day in progress. It is `i32::MAX` while the decided episodes are being sent.
     day: i32,
+    /// The last day to send.
+    oldest_day: i32,
+    /// The next partition whose decided episodes are sent.
     partition_index: usize,
+    cursor: ExportCursor,
+}
+
+impl Snapshot {
+    fn new(partitions: Vec<u16>, day: i32, oldest_day: i32) -> Self {
+        Self {
+            partitions,
+            day,
+            oldest_day,
+            partition_index: 0,
+            cursor: ExportCursor::default(),
+        }
+    }
 }
 
 pub struct ServedFeed {
@@ -40,7 +55,9 @@ pub struct ServedFeed {
     /// The last one runs first.
     snapshots: Vec<Snapshot>,
     /// Changes, by [`Priority`].
-    queues: [Vec<SummaryUpdate>; 2],
+    queues: [UpdateQueue; 2],
+    /// The days whose changes a queue has dropped. They are sent whole once `snapshots` has ended.
+    stale_days: BTreeSet<i32>,
     is_reported_complete: bool,
     is_reported_degraded: bool,
     next_backlog_report_ms: i64,
@@ -68,6 +85,7 @@ impl ServedFeed {
             counters,
             snapshots: Vec::new(),
             queues: Default::default(),
+            stale_days: BTreeSet::new(),
             is_reported_complete: false,
             is_reported_degraded: false,
             next_backlog_report_ms: 0,
@@ -79,7 +97,7 @@ impl ServedFeed {
     }
 
     pub fn has_snapshot(&self) -> bool {
-        !self.snapshots.is_empty()
+        !self.snapshots.is_empty() || !self.stale_days.is_empty()
     }
 
     /// Whether [`Self::run_slice`] may have something to send.
@@ -88,16 +106,13 @@ impl ServedFeed {
     }
 
     fn start_snapshot(&mut self, partitions: Vec<u16>) {
-        self.snapshots
-            .extend((!partitions.is_empty()).then_some(Snapshot {
-                partitions,
-                day: i32::MAX,
-                partition_index: 0,
-            }));
+        if !partitions.is_empty() {
+            (self.snapshots).push(Snapshot::new(partitions, i32::MAX, i32::MIN));
+        }
     }
 
     fn restart_snapshot(&mut self) {
-        (self.snapshots, self.queues) = Default::default();
+        (self.snapshots, self.queues, self.stale_days) = Default::default();
         self.start_snapshot(self.partitions.clone());
     }
 
@@ -119,38 +134,42 @@ impl ServedFeed {
     }
 
     pub fn queue_update(&mut self, update: SummaryUpdate, priority: Priority) {
-        self.queues[priority as usize].push(update);
-        if self.queues[priority as usize].len() > MAX_QUEUED_UPDATES {
-            self.restart_snapshot();
-        }
+        self.queues[priority as usize].push_update(update, &mut self.stale_days);
     }
 
     /// Returns the next messages of the newest snapshot.
     fn advance_snapshot(
         &mut self,
-        held: &HeldSummaries,
+        context: &mut Context,
+        held: &mut HeldSummaries,
         replicas: &Replicas,
-        site: SiteId,
     ) -> Vec<SummaryReply> {
+        if self.snapshots.is_empty() {
+            let days = std::mem::take(&mut self.stale_days).into_iter();
+            (self.snapshots)
+                .extend(days.map(|day| Snapshot::new(self.partitions.clone(), day, day)));
+        }
         let (mut prefixes, mut batches) = (Vec::new(), vec![Vec::new()]);
         while let Some(snapshot) = self.snapshots.last_mut()
             && batches.iter().map(Vec::len).sum::<usize>() + size_of_val(&prefixes[..])
                 < FULL_BATCH_BYTES
         {
-            let Some(&partition) = snapshot.partitions.get(snapshot.partition_index) else {
-                match held.table.find_day_before(snapshot.day) {
-                    Some(day) => (snapshot.day, snapshot.partition_index) = (day, 0),
-                    None => drop(self.snapshots.pop()),
+            if snapshot.day != i32::MAX {
+                let selection = (snapshot.day, &snapshot.partitions[..], &mut snapshot.cursor);
+                if held.export_slice(context, selection, &self.counter_map, &mut batches) {
+                    continue;
                 }
-                continue;
-            };
-            snapshot.partition_index += 1;
-            if snapshot.day == i32::MAX {
-                let ids = replicas.verdicts.iter_decided(site, partition);
+            } else if let Some(&partition) = snapshot.partitions.get(snapshot.partition_index) {
+                snapshot.partition_index += 1;
+                let ids = replicas.verdicts.iter_decided(self.key.0, partition);
                 prefixes.extend(ids.filter_map(|id| id.first_chunk().copied()));
-            } else {
-                let bucket = (snapshot.day, partition);
-                (held.table).export_bucket(bucket, &self.counter_map, &mut batches);
+                continue;
+            }
+            match held.table.find_day_before(snapshot.day) {
+                Some(day) if day >= snapshot.oldest_day => {
+                    (snapshot.day, snapshot.cursor) = (day, ExportCursor::default())
+                }
+                _ => drop(self.snapshots.pop()),
             }
         }
         let decided =
@@ -200,7 +219,7 @@ impl ServedFeed {
         while has_window(links, self.key.1, priority) {
             let queue = &mut self.queues[priority as usize];
             let reply = self.keys.poll_new_facts(priority).or_else(|| {
-                let mut updates = queue.split_off(queue.len().saturating_sub(UPDATES_PER_MESSAGE));
+                let mut updates = queue.pop_updates();
                 let batch =
                     (!updates.is_empty()).then(|| self.counter_map.encode_updates(&mut updates));
                 Some(SummaryReply::Records(priority, batch?.into()))
@@ -217,7 +236,7 @@ impl ServedFeed {
         &mut self,
         context: &mut Context,
         replicas: &mut Replicas,
-        held: &HeldSummaries,
+        held: &mut HeldSummaries,
     ) -> bool {
         const ANSWERS_PER_SLICE: usize = 8;
         /// About as long as a slice of any other bulk work.
@@ -234,7 +253,7 @@ impl ServedFeed {
         }
         for _ in 0..BATCHES_PER_SLICE {
             if can_advance(self, &context.links) {
-                for reply in self.advance_snapshot(held, replicas, site) {
+                for reply in self.advance_snapshot(context, held, replicas) {
                     self.send_reply(&mut context.links, reply);
                 }
             }

@@ -22,7 +22,7 @@ use crate::log::{Coverage, LogId, Stream};
 use crate::routing::get_own_servers;
 use crate::site::replication::send_partial_expiry;
 use crate::timing::BACKLOG_PAUSE_MS;
-use crate::wire::{Priority, SummaryReply, SummaryRequest};
+use crate::wire::{KeySelector, Priority, SummaryReply, SummaryRequest};
 
 /// About 200 MB. An owner of the built-in pack has a few thousand.
 const MAX_WATCHES: usize = 1 << 20;
@@ -114,6 +114,11 @@ impl SummaryServer {
         self.sites.contains_key(&site)
     }
 
+    #[cfg(test)]
+    pub fn get_table(&self, site: SiteId) -> &hmesh_correlate::SiteTable {
+        &self.sites[&site].held.table
+    }
+
     pub fn has_feeds(&self) -> bool {
         self.iter_feeds().next().is_some()
     }
@@ -167,7 +172,7 @@ impl SummaryServer {
         {
             return self.handle_subscription(context, replicas, key, feed, (partitions, counters));
         }
-        let Some(feeds) = self.sites.get_mut(&site).map(|served| &mut served.feeds) else {
+        let Some(ServedSite { held, feeds, .. }) = self.sites.get_mut(&site) else {
             return;
         };
         let Some(feed) = feeds.get_mut(&connection) else {
@@ -183,6 +188,11 @@ impl SummaryServer {
             }
             SummaryRequest::RequestPage { id } => feed.keys.request_page(id),
             SummaryRequest::Unwatch { id } => return feed.keys.remove_watch(id),
+            SummaryRequest::Suspend { id } => {
+                if let Some(KeySelector { key, times_ms, .. }) = feed.keys.suspend_watch(id) {
+                    held.table.publish_all_events(&key.entity, &times_ms);
+                }
+            }
             SummaryRequest::RequestVerdicts {
                 id,
                 episode,
@@ -258,6 +268,21 @@ impl SummaryServer {
                 let feed_fact = |fact: &&Fact| feed.keys.feed_fact(context, fact, priority);
                 posting.iter().filter(feed_fact).count() > 0
             });
+        }
+        self.enforce_memory_limit(context);
+    }
+
+    /// Seals records of the largest site while the open records of all sites exceed their limit.
+    fn enforce_memory_limit(&mut self, context: &mut Context) {
+        let max_bytes = context.config.get_summary_memory_bytes() / 2;
+        let get_bytes = |served: &ServedSite| served.held.table.get_heap_bytes();
+        while self.sites.values().map(get_bytes).sum::<usize>() > max_bytes
+            && let Some(served) = self
+                .sites
+                .values_mut()
+                .max_by_key(|served| get_bytes(served))
+        {
+            served.held.free_memory(context);
         }
     }
 
@@ -339,7 +364,7 @@ impl SummaryServer {
         key: SubscriptionKey,
     ) -> bool {
         let Some((feed, held)) = (self.sites.get_mut(&key.0))
-            .and_then(|served| Some((served.feeds.get_mut(&key.1)?, &served.held)))
+            .and_then(|served| Some((served.feeds.get_mut(&key.1)?, &mut served.held)))
             .filter(|(feed, _)| feed.has_work())
         else {
             self.busy_feeds.remove(&key);
@@ -354,7 +379,7 @@ impl SummaryServer {
 
     /// Does one slice of work on the summaries of a site. Returns whether there was any.
     pub fn run_site_slice(&mut self, context: &mut Context) -> bool {
-        self.sites.values_mut().any(|served| {
+        let has_worked = self.sites.values_mut().any(|served| {
             let has_worked = served.held.run_slice(context, &mut self.updates);
             served.queue_updates(
                 context,
@@ -363,7 +388,9 @@ impl SummaryServer {
                 Urgency::Routine,
             );
             has_worked
-        })
+        });
+        self.enforce_memory_limit(context);
+        has_worked
     }
 
     /// Keeps the summaries of every site that this node may have to serve, so that it can take over at

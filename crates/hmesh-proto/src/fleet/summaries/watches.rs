@@ -2,7 +2,8 @@
 //!
 //! A watch waits for the nodes that should decide first, so that their verdict saves its traffic. Once
 //! started, it extends to every site that contributes, and ends only with a checked verdict, or when its
-//! window expires: a saturated summary does not show further events.
+//! window expires: a saturated summary does not show further events. If there are many, those without a
+//! witness are *suspended*: the owner forgets them, and the holders make each further event a change.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,16 @@ const ANSWER_TIMEOUTS_MS: [i64; 2] = [2000, 10_000];
 /// The watches of one queue that await an answer. Further ones wait, so that a handoff or a storm
 /// requests verdicts and facts only as fast as they arrive.
 const MAX_UNANSWERED_WATCHES: usize = 256;
+
+/// At the limit of started watches, another waits this long for room. It then starts anyway, because the
+/// others may wait for a site that is cut off.
+const ROOM_TIMEOUT_MS: i64 = 60_000;
+/// A rule with less than this share of the limit of started watches does not wait for room.
+const RESERVED_SHARE_DIVISOR: usize = 64;
+/// From an eighth of the limit on, a watch is suspended after this long without a fact.
+const IDLE_TIMEOUT_MS: i64 = 3_600_000;
+/// Near the limit, any watch is suspended this long after its last page.
+const MIN_RUNNING_MS: i64 = 5000;
 
 /// The requests that the watches have caused, each for the feed of a site.
 pub type Requests = Vec<(SiteId, SummaryRequest)>;
@@ -50,6 +61,8 @@ pub struct Watch {
     created_ms: i64,
     /// When a summary or a new fact last changed the candidate.
     pub changed_ms: i64,
+    /// When it last had a page.
+    page_ms: i64,
     stage: Stage,
     /// The end of `stage`, unless that is [`Stage::Running`].
     deadline_ms: i64,
@@ -71,13 +84,23 @@ impl Watch {
 struct Queue {
     scheduled: BTreeSet<(i64, u64)>,
     unanswered: BTreeSet<(i64, u64)>,
+    /// The watches that have left `scheduled`.
+    started_count: usize,
 }
 
 impl Queue {
-    fn find_next(&self) -> Option<(i64, u64)> {
-        let has_room = self.unanswered.len() < MAX_UNANSWERED_WATCHES;
-        let scheduled = self.scheduled.first().filter(|_| has_room);
-        (self.unanswered.first().into_iter().chain(scheduled).min()).copied()
+    /// Returns the next deadline, and its watch. A scheduled one waits `delay_ms` longer.
+    fn find_next(&self, delay_ms: i64) -> Option<(i64, u64)> {
+        let scheduled = (self.scheduled.first())
+            .filter(|_| self.unanswered.len() < MAX_UNANSWERED_WATCHES)
+            .map(|(due_ms, id)| (due_ms.saturating_add(delay_ms), *id));
+        (self
+            .unanswered
+            .first()
+            .copied()
+            .into_iter()
+            .chain(scheduled))
+        .min()
     }
 }
 
@@ -86,9 +109,28 @@ impl Queue {
 struct Queues(BTreeMap<(usize, RuleId), Queue>);
 
 impl Queues {
+    fn get_queue(&mut self, selector: &KeySelector) -> &mut Queue {
+        (self
+            .0
+            .entry((selector.priority as usize, selector.key.rule)))
+        .or_default()
+    }
+
+    fn count_started(&self) -> usize {
+        self.0.values().map(|queue| queue.started_count).sum()
+    }
+
+    /// Iterates over the next deadline of each queue, with at most `max_count` started watches.
+    fn iter_deadlines(&self, max_count: usize) -> impl Iterator<Item = (i64, u64)> {
+        let is_full = self.count_started() >= max_count;
+        self.0.values().filter_map(move |queue| {
+            let must_wait = is_full && queue.started_count > max_count / RESERVED_SHARE_DIVISOR;
+            queue.find_next(i64::from(must_wait) * ROOM_TIMEOUT_MS)
+        })
+    }
+
     fn get_set(&mut self, watch: &Watch) -> Option<&mut BTreeSet<(i64, u64)>> {
-        let KeySelector { key, priority, .. } = &watch.selector;
-        let queue = self.0.entry((*priority as usize, key.rule)).or_default();
+        let queue = self.get_queue(&watch.selector);
         match watch.stage {
             Stage::Scheduled => Some(&mut queue.scheduled),
             Stage::AwaitingVerdicts(_) | Stage::AwaitingFirstPage => Some(&mut queue.unanswered),
@@ -97,6 +139,8 @@ impl Queues {
     }
 
     fn remove_watch(&mut self, watch: &Watch) {
+        self.get_queue(&watch.selector).started_count -=
+            usize::from(watch.stage != Stage::Scheduled);
         if let Some(set) = self.get_set(watch) {
             set.remove(&(watch.deadline_ms, watch.id));
         }
@@ -105,6 +149,7 @@ impl Queues {
     fn set_stage(&mut self, watch: &mut Watch, stage: Stage, deadline_ms: i64) {
         self.remove_watch(watch);
         (watch.stage, watch.deadline_ms) = (stage, deadline_ms);
+        self.get_queue(&watch.selector).started_count += usize::from(stage != Stage::Scheduled);
         if let Some(set) = self.get_set(watch) {
             set.insert((deadline_ms, watch.id));
         }
@@ -123,11 +168,77 @@ pub struct Watches {
     /// The sites that claim to have a verdict of an episode.
     claims: FxHashMap<EpisodePrefix, SmallVec<[SiteId; 3]>>,
     last_id: u64,
+    /// Suspensions keep the started watches below this.
+    max_running_count: usize,
+    /// The limit of the started watches, and of the scheduled ones of each queue.
+    max_count: usize,
+    /// The last watch that was tested for a suspension.
+    last_tested_id: Option<u64>,
 }
 
 impl Watches {
+    pub fn new(max_running_count: usize) -> Self {
+        Self {
+            max_running_count,
+            max_count: max_running_count.max(MAX_UNANSWERED_WATCHES),
+            ..Self::default()
+        }
+    }
+
+    /// Whether the queue of `selector` takes another watch, or `episode` has one.
+    pub fn has_room(&mut self, episode: &Episode, selector: &KeySelector) -> bool {
+        self.queues.get_queue(selector).scheduled.len() < self.max_count
+            || self.watches.contains_key(episode)
+    }
+
+    /// Whether all queues are at most half full.
+    pub fn has_spare_room(&self) -> bool {
+        (self.queues.0.values()).all(|queue| queue.scheduled.len() <= self.max_count / 2)
+    }
+
+    /// Whether facts may be in transit for a watch that has been suspended since.
+    pub fn may_have_suspended(&self) -> bool {
+        self.last_tested_id.is_some()
+    }
+
+    /// If many watches have started, suspends some of those that have all their facts, and for which
+    /// `is_needed` is false. Returns their number.
+    pub fn suspend_watches(&mut self, clock_ms: i64, is_needed: impl Fn(&Episode) -> bool) -> u64 {
+        /// Without and with a surplus.
+        const TESTED_WATCHES: [usize; 2] = [64, 4096];
+        let started_count = self.queues.count_started();
+        if started_count <= self.max_running_count / 8 {
+            return 0;
+        }
+        let mut surplus_count = started_count.saturating_sub(self.max_running_count * 3 / 4);
+        let first_id = self.last_tested_id.unwrap_or(0) + 1;
+        let tested = (self.episodes.range(first_id..)).chain(self.episodes.range(..first_id));
+        let mut suspended = Vec::new();
+        for (id, episode) in tested.take(TESTED_WATCHES[usize::from(surplus_count > 0)]) {
+            let watch = &self.watches[episode];
+            let is_idle = clock_ms - watch.page_ms.max(watch.changed_ms) >= IDLE_TIMEOUT_MS;
+            self.last_tested_id = Some(*id);
+            if (is_idle || surplus_count > 0 && clock_ms - watch.page_ms >= MIN_RUNNING_MS)
+                && (watch.sites.values()).all(|site| site.end == Some(PageEnd::Complete))
+                && watch.stage == Stage::Running
+                && !is_needed(episode)
+            {
+                surplus_count = surplus_count.saturating_sub(1);
+                suspended.push(episode.clone());
+            }
+        }
+        for episode in &suspended {
+            self.remove_watch(episode, |id| SummaryRequest::Suspend { id });
+        }
+        suspended.len() as u64
+    }
+
     pub fn get_watch(&self, episode: &Episode) -> Option<&Watch> {
         self.watches.get(episode)
+    }
+
+    pub fn has_id(&self, id: u64) -> bool {
+        self.episodes.contains_key(&id)
     }
 
     pub fn count_watches(&self) -> usize {
@@ -167,6 +278,7 @@ impl Watches {
                 sites: BTreeMap::new(),
                 created_ms: clock_ms,
                 changed_ms: clock_ms,
+                page_ms: clock_ms,
                 stage: Stage::Scheduled,
                 deadline_ms: i64::MAX,
             }
@@ -189,16 +301,16 @@ impl Watches {
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
-        (self.queues.0.values())
-            .filter_map(|queue| Some(queue.find_next()?.0))
-            .min()
+        Some(self.queues.iter_deadlines(self.max_count).min()?.0)
     }
 
     /// Advances the watches whose stage has ended.
     pub fn start_due_watches(&mut self, clock_ms: i64) {
-        while let Some((_, id)) = (self.queues.0.values().filter_map(Queue::find_next))
-            .find(|(deadline_ms, _)| *deadline_ms <= clock_ms)
-        {
+        loop {
+            let is_due = |(deadline_ms, _): &(i64, u64)| *deadline_ms <= clock_ms;
+            let Some((_, id)) = self.queues.iter_deadlines(self.max_count).find(is_due) else {
+                return;
+            };
             let episode = &self.episodes[&id];
             let watch = self.watches.get_mut(episode).expect("an id has a watch");
             let priority = watch.selector.priority;
@@ -264,10 +376,16 @@ impl Watches {
     }
 
     /// Records a page from `site`, and requests the next. Returns the episode of the watch `id`.
-    pub fn handle_page(&mut self, site: SiteId, id: u64, page: SiteProgress) -> Option<&Episode> {
+    pub fn handle_page(
+        &mut self,
+        (site, id): (SiteId, u64),
+        page: SiteProgress,
+        clock_ms: i64,
+    ) -> Option<&Episode> {
         let episode = self.episodes.get(&id)?;
         let watch = (self.watches.get_mut(episode)).filter(|watch| watch.is_started())?;
         *watch.sites.get_mut(&site)? = page;
+        watch.page_ms = clock_ms;
         self.queues.set_stage(watch, Stage::Running, i64::MAX);
         let request = (site, SummaryRequest::RequestPage { id });
         (self.requests).extend((page.end == Some(PageEnd::Unfinished)).then_some(request));
@@ -288,10 +406,10 @@ impl Watches {
     /// Ends the watch of an episode whose verdict this node has checked or written.
     pub fn mark_decided(&mut self, episode: &Episode) {
         self.decided.insert(episode.clone());
-        self.remove_watch(episode);
+        self.remove_watch(episode, |id| SummaryRequest::Unwatch { id });
     }
 
-    fn remove_watch(&mut self, episode: &Episode) {
+    fn remove_watch(&mut self, episode: &Episode, build_request: fn(u64) -> SummaryRequest) {
         let Some(watch) = self.watches.remove(episode) else {
             return;
         };
@@ -300,7 +418,7 @@ impl Watches {
         self.queues.remove_watch(&watch);
         if watch.is_started() {
             let sites = watch.sites.into_keys();
-            (self.requests).extend(sites.map(|site| (site, SummaryRequest::Unwatch { id })));
+            (self.requests).extend(sites.map(|site| (site, build_request(id))));
         }
     }
 
@@ -309,7 +427,7 @@ impl Watches {
         self.decided.retain(&is_kept);
         let episodes = self.watches.keys().filter(|episode| !is_kept(episode));
         for episode in Vec::from_iter(episodes.cloned()) {
-            self.remove_watch(&episode);
+            self.remove_watch(&episode, |id| SummaryRequest::Unwatch { id });
         }
     }
 
@@ -322,7 +440,7 @@ impl Watches {
         });
         *self = Self {
             decided,
-            ..Self::default()
+            ..Self::new(self.max_running_count)
         };
     }
 }

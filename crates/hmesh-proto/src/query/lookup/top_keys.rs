@@ -1,4 +1,4 @@
-//! Evaluates the keys that the engines nominate for the watchlist.
+//! The watchlist of one node: the keys across sites if it is an owner, and those that a site's engine nominates.
 
 use std::collections::BTreeMap;
 
@@ -28,14 +28,14 @@ pub const READ_COST: usize = 64;
 type Nominees = BTreeMap<RuleId, Vec<(Key, f32)>>;
 
 pub struct TopKeysJob {
-    /// The queries that remain, each with whether it is for the ring owner's engine.
-    tasks: Vec<(TopKeysQuery, bool)>,
+    /// The query of the site's engine, until its nominees have been evaluated.
+    site_query: Option<TopKeysQuery>,
     /// The rules and the limit of [`Self::fleet_keys`], until the first slice starts that.
     fleet_query: Option<(Vec<RuleId>, usize)>,
     pub fleet_keys: Option<FleetTopKeys>,
     is_partial: bool,
     excluded_hashes: Vec<u32>,
-    /// The result of the last query, once it has ended.
+    /// The result of `site_query`, once it has ended.
     nominees: Option<Nominees>,
     /// The current key, and whether to read it in full if these facts miss the condition.
     reader: Option<(KeyPager, bool)>,
@@ -57,17 +57,14 @@ impl TopKeysJob {
         let known =
             (context.rules.rules().iter().map(|rule| rule.id())).filter(|id| rules.contains(id));
         let known = Vec::from_iter(known);
-        let tiers = [(false, includes_site), (true, context.is_own_site(site))];
-        let tiers = tiers.iter().filter(|(_, is_included)| *is_included);
-        let limit = limit.min(MAX_SCORES / (known.len() * tiers.clone().count()).max(1));
-        let create_query = || TopKeysQuery::new(&known, context.unix_ms, limit);
-        let tasks = Vec::from_iter(tiers.map(|(is_ring, _)| (create_query(), *is_ring)));
+        let tier_count = usize::from(includes_site) + usize::from(context.is_own_site(site));
+        let limit = limit.min(MAX_SCORES / (known.len() * tier_count).max(1));
         Self {
+            site_query: includes_site.then(|| TopKeysQuery::new(&known, context.unix_ms, limit)),
             fleet_query: context.is_own_site(site).then_some((known, limit)),
             fleet_keys: None,
             is_partial: false,
             excluded_hashes,
-            tasks,
             nominees: None,
             reader: None,
             read_count: 0,
@@ -91,10 +88,7 @@ impl TopKeysJob {
     ) -> Option<LookupAnswer> {
         let is_excluded =
             |key: &Key| (self.excluded_hashes.binary_search(&(key.get_hash() as u32))).is_ok();
-        if let Some((rules, limit)) = self.fleet_query.take()
-            && ring.get_summaries().is_some()
-        {
-            self.tasks.retain(|(_, is_ring)| !is_ring);
+        if let Some((rules, limit)) = self.fleet_query.take() {
             self.fleet_keys = FleetTopKeys::new(context, ring, &rules, limit);
         }
         if let Some(job) = &mut self.fleet_keys {
@@ -104,7 +98,7 @@ impl TopKeysJob {
         }
         let mut cost = 0;
         while cost < FACTS_PER_SLICE {
-            let Some((query, is_ring)) = self.tasks.last_mut() else {
+            let Some(query) = &mut self.site_query else {
                 let delegates = context.membership.view.get_delegates().iter().copied();
                 let has_owners = context.is_own_site(site) && !context.directory.is_vessel(site);
                 let owners = delegates
@@ -116,15 +110,9 @@ impl TopKeysJob {
                     is_partial: self.is_partial,
                 });
             };
-            let engine = match is_ring {
-                true => ring.get_engine(),
-                false => replicas.get_engine(&site),
-            };
             let is_finished = self.nominees.as_ref().is_some_and(Nominees::is_empty);
-            let Some(engine) = engine.filter(|_| !is_finished) else {
-                self.tasks.pop();
-                (self.nominees, self.reader, self.read_count) = (None, None, 0);
-                self.facts.clear();
+            let Some(engine) = replicas.get_engine(&site).filter(|_| !is_finished) else {
+                self.site_query = None;
                 continue;
             };
             let Some(mut entry) = self.nominees.as_mut().and_then(Nominees::first_entry) else {

@@ -41,6 +41,11 @@ fn is_first_decider(parts: &CopyParts<'_>, (site, episode): &ComparisonKey) -> b
 }
 
 impl CopyFinder {
+    /// Whether the ring compares the floods of `episode`.
+    pub fn needs_watch(&self, episode: &Episode) -> bool {
+        self.comparisons.contains_key(&(None, episode.clone()))
+    }
+
     /// Keeps the keys of the comparisons across restarts, since an index reports only new facts.
     fn store_comparisons(&mut self, context: &mut Context) {
         let clock_ms = context.clock_ms;
