@@ -164,6 +164,9 @@ pub fn send_history(cluster: &Cluster, options: &mut LoadOptions) -> anyhow::Res
     let history_end = Instant::now();
     wait_until_idle(cluster).context("after the history")?;
     eprintln!("the fleet was idle after {:.1?}", start.elapsed());
+    if options.handoff {
+        super::handoff::time_handoff(cluster)?;
+    }
     if options.recovery {
         super::recovery::time_recovery(cluster, history_end)?;
     }

@@ -13,6 +13,7 @@ mod event_client;
 mod events;
 mod failover;
 mod faults;
+mod handoff;
 mod history;
 mod inspection;
 mod latency;

@@ -96,6 +96,10 @@ pub struct LoadOptions {
     /// After the history, time the restart of an archive, and its copy onto an empty disk
     #[arg(long, requires = "aged_millions", conflicts_with = "continuing_keys")]
     pub(super) recovery: bool,
+    /// After the history, time how long a restarted ring owner takes to load and decide it
+    #[arg(long, requires = "aged_millions", conflicts_with = "continuing_keys")]
+    #[serde(default)]
+    pub(super) handoff: bool,
     /// When the history of `aged_millions` ends.
     #[arg(skip)]
     pub(super) history_end_ms: Option<i64>,

@@ -245,6 +245,13 @@ impl fmt::Display for Report {
             resources.console_memory_mb,
             resources.generator_cpu_percent
         )?;
+        writeln!(
+            output,
+            "sent to other sites: {:.0} kbit/s, {:.0} bytes for each matching event",
+            resources.wan_bytes_per_s * 0.008,
+            resources.wan_bytes_per_s * options.duration_s as f64
+                / ingest.matching_event_count.max(1) as f64
+        )?;
         write!(output, "{}{}", self.trend, self.breakdown)?;
         if let Some(ratio) = resources.scanner_packet_ratio {
             writeln!(

@@ -26,6 +26,8 @@ pub(super) struct Resources {
     pub(super) open_node_sent_kbit_s: Distribution,
     pub(super) vessel_up_kbit_s: Distribution,
     pub(super) vessel_down_kbit_s: Distribution,
+    /// What all nodes send to other sites and to the console, with the headers of UDP and IP.
+    pub(super) wan_bytes_per_s: f64,
     pub(super) busiest_node: String,
     pub(super) console_cpu_percent: f64,
     pub(super) console_memory_mb: f64,
@@ -116,6 +118,10 @@ pub(super) fn summarize_resources(plan: &Plan, record: &Record) -> Resources {
         open_node_sent_kbit_s: summarize_open_nodes(&get_sent_kbit_s),
         vessel_up_kbit_s: summarize_vessels(Counter::WanSentBytes),
         vessel_down_kbit_s: summarize_vessels(Counter::WanReceivedBytes),
+        wan_bytes_per_s: (sampled_nodes
+            .clone()
+            .map(|node| get_rate(node, Counter::WanSentBytes)))
+        .sum(),
         busiest_node: layout.members[busiest_node.unwrap_or(console)].name.clone(),
         console_cpu_percent: get_cpu_percent(console),
         console_memory_mb: get_peak_mb(console),

@@ -368,6 +368,11 @@ impl FleetTable {
         Some(entities.len())
     }
 
+    /// Whether a change has yet to be evaluated.
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty() || !self.deferred_changes.is_empty()
+    }
+
     /// Appends the candidates that the changes of one entity affect, and returns whether there was
     /// an entity. With `is_live`, it takes only those of live batches. A window from `early_from_ms`
     /// on is also a candidate if its key is one event short.

@@ -385,6 +385,7 @@ impl Mesh {
             ("replication_unconfirmed_entries", "Recent entries of this node that fewer than two peers have confirmed; 0 unless it is busy", self.backpressure.count_unconfirmed_entries()),
             ("candidates", "Episodes that wait for a decision or are masked", self.decider.count_candidates() as u64),
             ("owned_partitions", "Ring partitions that this node owns", self.count_owned_partitions() as u64),
+            ("ring_loading", "1 while this ring owner lacks a site's summaries, or has yet to evaluate some or to fetch their facts", self.ring.check_summaries(|summaries| summaries.is_loading(&self.context)).into()),
             ("uplink_backlog_entries", "Entries that wait for the satellite link", self.replicator.count_uplink_backlog().max(outage_entries.unwrap_or(0))),
             ("uplink_contact_age_seconds", "On a vessel, the time since the shore was last heard", get_age_seconds(self.shore_contact.get_contact_ms())),
             ("watches", "Undecided episodes that this ring owner cannot rule out from the summaries", watch_count as u64),

@@ -7,11 +7,20 @@ use hmesh_correlate::{FeedId, FleetTable, Key, Rule};
 use hmesh_identity::SiteId;
 
 use super::SummaryOwner;
+use crate::context::Context;
 use crate::wire::PageEnd;
 
 impl SummaryOwner {
     pub fn get_table(&mut self) -> &mut FleetTable {
         &mut self.table
+    }
+
+    /// Whether the records of a site, the evaluation of some, or the facts of a watch are outstanding.
+    pub fn is_loading(&self, context: &Context) -> bool {
+        !(context.directory.list_sites().into_iter()).all(|site| self.is_feed_complete(site))
+            || self.table.has_changes()
+            || self.watches.is_loading()
+            || self.engine.has_work()
     }
 
     /// Returns the sites of `feeds`, which are sorted.

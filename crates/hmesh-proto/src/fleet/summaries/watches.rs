@@ -241,6 +241,13 @@ impl Watches {
         self.episodes.contains_key(&id)
     }
 
+    /// Whether a watch has yet to start, or to get a page.
+    pub fn is_loading(&self) -> bool {
+        let is_loading = |site: &SiteProgress| matches!(site.end, None | Some(PageEnd::Unfinished));
+        self.poll_timeout().is_some()
+            || (self.watches.values()).any(|watch| watch.sites.values().any(is_loading))
+    }
+
     pub fn count_watches(&self) -> usize {
         self.watches.len()
     }
