@@ -22,6 +22,9 @@ the busy ones in memory. A closed day is sealed once it has been idle for a save
 
 A save takes the set of counted entries at its start, and copies 256 KiB in each slice. What changes meanwhile is counted twice after a restart, which only overstates. A lost file is noticed when a feed needs it.
 
+After an upgrade or a new rule, the index and the summaries need the same entries. The summaries take the slices that the index derives, and read by themselves only what is newer than those, or
+what other rules need.
+
 ## An owner: the evidence index as a spill
 
 An owner must find a key's other sites, so it needs lookups. The states of a record merge by maximum, so they can go into the existing log-structured index as postings, with no lookup at the write, and a read merges

@@ -17,7 +17,7 @@ use super::encoding::{BatchWriter, Period, visit_entries, visit_records};
 use super::plan::{Counter, CounterId, SummaryPlan};
 use super::record::{Change, Content, Entry, Record, Slice, get_day};
 use crate::encoding::count_values;
-use crate::{CompactBytes, Fact, PARTITION_BITS, hash_entity, split_postings};
+use crate::{CompactBytes, Fact, PARTITION_BITS, Rule, hash_entity, split_postings};
 
 /// The length from which an exported batch takes no further record.
 pub const FULL_BATCH_BYTES: usize = 16 << 10;
@@ -256,6 +256,22 @@ impl SiteTable {
 
     fn get_counter(&self, slot: u32) -> Option<&Counter> {
         Some(&self.plan.counters[(*self.counters_by_slot.get(slot as usize)?)?])
+    }
+
+    /// Whether the facts of `rules` are all that the counters in `slots` count.
+    pub fn is_counted_from(&self, slots: &Range<usize>, rules: &[Arc<Rule>]) -> bool {
+        let counters = self
+            .counters_by_slot
+            .iter()
+            .take(slots.end)
+            .skip(slots.start);
+        (counters
+            .flatten()
+            .flat_map(|index| &self.plan.counters[*index].rules))
+        .all(|index| {
+            let id = self.plan.rules.rules()[*index].id();
+            rules.iter().any(|rule| rule.id() == id)
+        })
     }
 
     /// Returns the map for an owner whose plan lists `counters`.

@@ -22,6 +22,7 @@ pub struct Content {
     pub buffered_bytes: u64,
     /// Makes each read of a chunk or certificate fail.
     pub is_unreadable: bool,
+    pub chunk_read_count: usize,
     /// Keeps expired evidence and omits it from `select_older`, as a segment with newer chunks does.
     pub has_mixed_segments: bool,
     /// If set, the indexes as of their last commits. Otherwise each start rebuilds them.
@@ -96,6 +97,7 @@ impl Storage for MemoryStorage {
     }
 
     fn read_chunk(&mut self, log: LogId, chunk_index: u64) -> io::Result<Option<StoredPiece>> {
+        self.lock_content().chunk_read_count += 1;
         Ok(self
             .lock_for_read()?
             .chunks

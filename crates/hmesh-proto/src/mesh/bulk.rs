@@ -198,8 +198,7 @@ impl Mesh {
                         .run_feed_slice(&mut self.context, &mut self.replicas),
                     2 if is_copying => false,
                     2 => {
-                        self.replicas.run_rebuild_work(&mut self.context)
-                            | self.feed_server.run_site_slice(&mut self.context)
+                        (self.feed_server).run_rebuild_slice(&mut self.context, &mut self.replicas)
                     }
                     3 => self.origin.run_thinning_work(&mut self.context),
                     4 => self.retry_reads(),

@@ -154,7 +154,7 @@ fn reopen_summaries(fleet: &mut Fleet, key: &Key) -> (usize, usize) {
         let cursor = &mut ExportCursor::default();
         while held.export_slice(context, (day, &partitions, cursor), &counters, &mut batches) {}
     }
-    while held.run_slice(context, &mut updates) {}
+    while held.continue_replay(context, &mut updates) {}
     batches.push(counters.encode_updates(&mut updates));
     let mut table = FleetTable::new(plan);
     let feed = table.open_feed();
@@ -356,4 +356,40 @@ fn the_changes_that_overflow_a_queue_arrive_with_their_day() {
     fleet.run_for(REPAIR_MS);
     let owner = fleet.get_mesh(OWNER).ring.get_summaries().unwrap();
     assert_eq!(owner.get_table().measure_usage().0, keys.len());
+}
+
+#[test]
+fn a_node_without_an_index_and_summaries_reads_its_history_once_for_both() {
+    let count_reads = |has_summaries: bool| {
+        let (mut fleet, keys) = (
+            Fleet::start(&[("port-a", 1), ("port-b", 1)]),
+            build_keys(30_000),
+        );
+        let mut history =
+            Vec::from_iter(keys.iter().flat_map(|key| build_contributions(key, 0..1)));
+        (history.iter_mut()).for_each(|event| event.time_ms -= DAY_MS);
+        fleet.submit_contributions(1, history);
+        fleet.run_for(2 * REPAIR_MS);
+        fleet.stop_host(1);
+        let storage = fleet.hosts[1].storage.clone();
+        storage.lock_content().caches.retain(|_, _| has_summaries);
+        storage.lock_content().chunk_read_count = 0;
+        fleet.restart_host(1);
+        fleet.get_mesh(1).set_min_backlog_pause(500);
+        fleet.run_for(6 * REPAIR_MS);
+        let (site, owner) = (fleet.get_identity(1).site, fleet.get_mesh(OWNER));
+        let owner = owner.ring.get_summaries().unwrap();
+        let times = START_MS - DAY_MS..START_MS;
+        assert!(owner.is_feed_complete(site));
+        assert!(
+            keys.iter()
+                .all(|key| owner.get_table().list_feeds(key, &times).len() == 1)
+        );
+        storage.lock_content().chunk_read_count
+    };
+    let (index_count, both_count) = (count_reads(true), count_reads(false));
+    assert!(
+        index_count > 100 && both_count < index_count * 5 / 4,
+        "{index_count}, {both_count}"
+    );
 }

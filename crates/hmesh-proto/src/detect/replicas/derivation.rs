@@ -23,6 +23,10 @@ const MAX_PERIOD_MS: i64 = 86_400_000;
 /// Bounds the number of periods whatever the event times are.
 const MAX_PERIODIC_AGE_MS: i64 = 400 * MAX_PERIOD_MS;
 
+/// Gets the entries that a slice has read, their facts, and the rules of those, so that the summaries need
+/// no pass of their own.
+pub type SliceObserver<'a> = &'a mut dyn FnMut(&Coverage, &[Fact], &[Arc<Rule>]);
+
 /// Entries that are read back in time, all logs together, so that consecutive facts have similar times.
 #[derive(Default)]
 pub struct ReverseScan {
@@ -37,13 +41,13 @@ impl ReverseScan {
         Self { unread, times_ms }
     }
 
-    /// Returns the facts that `derive` gives to the next entries, or `None` if no entry is left.
+    /// Returns the next entries and the facts that `derive` gives them, or `None` if no entry is left.
     pub fn read_slice(
         &mut self,
         logs: &mut LogStore,
         derive: impl Fn(&Observation, &ObservationOrigin, &mut Vec<Fact>),
-    ) -> Option<Vec<Fact>> {
-        let (mut facts, mut cost) = (Vec::new(), 0);
+    ) -> Option<(Coverage, Vec<Fact>)> {
+        let (mut entries, mut facts, mut cost) = (Coverage::default(), Vec::new(), 0);
         while cost < ENTRIES_PER_SLICE {
             let get_time_ms = |log: &LogId| *self.times_ms.get(log).unwrap_or(&i64::MAX);
             let Some(log) = self.unread.iter_logs().max_by_key(get_time_ms) else {
@@ -55,6 +59,11 @@ impl ReverseScan {
             {
                 (last_chunk_start, cost) =
                     (facts.len(), cost + offsets.len().max(ENTRIES_PER_CHUNK));
+                entries.insert(
+                    log,
+                    chunk.get_position(offsets.start).sequence
+                        ..chunk.get_position(offsets.end - 1).sequence + 1,
+                );
                 logs.derive_facts(chunk, offsets, &mut facts, &derive);
             }
             let times_ms = (facts[last_chunk_start..].iter()).map(|fact| fact.contribution.time_ms);
@@ -64,7 +73,7 @@ impl ReverseScan {
                 self.times_ms.insert(log, newest_ms);
             }
         }
-        (cost > 0).then_some(facts)
+        (cost > 0).then_some((entries, facts))
     }
 }
 
@@ -203,6 +212,7 @@ impl Derivation {
         &mut self,
         context: &mut Context,
         engine: &mut Engine,
+        observe_slice: SliceObserver<'_>,
     ) -> Option<Vec<Fact>> {
         if self.incomplete.is_empty() {
             return None;
@@ -216,7 +226,9 @@ impl Derivation {
                 (incomplete.iter())
                     .for_each(|rule| rule.derive_indexed_facts(observation, origin, facts));
             };
-        let mut facts = (self.current.read_slice(&mut context.logs, derive)).unwrap_or_default();
+        let (entries, mut facts) =
+            (self.current.read_slice(&mut context.logs, derive)).unwrap_or_default();
+        observe_slice(&entries, &facts, incomplete);
         facts.retain(|Fact { contribution, .. }| {
             !(self.complete_leaves).contains(&(contribution.key.rule, contribution.matched_rule))
                 || contribution.provenance.is_version_1()

@@ -6,15 +6,16 @@ mod derivation;
 mod verdict_table;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hmesh_api::ConnectionId;
-use hmesh_correlate::{Engine, Episode, Fact};
+use hmesh_correlate::{Engine, Episode, Fact, Rule};
 use hmesh_identity::SiteId;
 use hmesh_verdict::trust::NodeKeys;
 use serde::{Deserialize, Serialize};
 
 use self::arrivals::LateArrivals;
-use self::derivation::{Derivation, IndexedRules, ReverseScan};
+use self::derivation::{Derivation, IndexedRules, ReverseScan, SliceObserver};
 use self::verdict_table::VerdictTable;
 use crate::context::{Context, Signal};
 use crate::encoding::{decode_versioned, encode_versioned};
@@ -89,13 +90,24 @@ impl Replica {
     }
 
     /// Indexes or derives some chunks, if any is left.
-    fn index_slice(&mut self, context: &mut Context, queued_count: usize) -> Option<()> {
-        let facts = (self.unindexed).read_slice(&mut context.logs, |observation, origin, facts| {
+    fn index_slice(
+        &mut self,
+        context: &mut Context,
+        queued_count: usize,
+        observe_slice: SliceObserver<'_>,
+    ) -> Option<()> {
+        let slice = (self.unindexed).read_slice(&mut context.logs, |observation, origin, facts| {
             context
                 .rules
                 .derive_indexed_facts(observation, origin, facts)
         });
-        let facts = facts.or_else(|| self.derivation.derive_slice(context, &mut self.engine))?;
+        let facts = match slice {
+            Some((entries, facts)) => {
+                observe_slice(&entries, &facts, context.rules.rules());
+                facts
+            }
+            None => (self.derivation).derive_slice(context, &mut self.engine, observe_slice)?,
+        };
         self.insert_facts(context, &facts, queued_count);
         Some(())
     }
@@ -391,13 +403,20 @@ impl Replicas {
         has_work
     }
 
-    /// Reads some stored chunks into an index. Returns whether there were any.
-    pub fn run_rebuild_work(&mut self, context: &mut Context) -> bool {
+    /// Reads some stored chunks into an index, and shows them to `observe_slice`, a [`SliceObserver`] with
+    /// their site. Returns whether there were any.
+    pub fn run_rebuild_work(
+        &mut self,
+        context: &mut Context,
+        mut observe_slice: impl FnMut(SiteId, &Coverage, &[Fact], &[Arc<Rule>]),
+    ) -> bool {
         // The node is not ready before its own site is indexed.
         let mut replicas: Vec<_> = self.sites.iter_mut().collect();
         replicas.sort_by_key(|(site, _)| **site != context.identity.site);
-        let has_work = replicas.into_iter().any(|(_, replica)| {
-            (replica.index_slice(context, self.queued_candidate_count)).is_some()
+        let has_work = replicas.into_iter().any(|(site, replica)| {
+            let observe_slice: SliceObserver<'_> =
+                &mut |entries, facts, rules| observe_slice(*site, entries, facts, rules);
+            (replica.index_slice(context, self.queued_candidate_count, observe_slice)).is_some()
         });
         self.is_awaiting_reads = context.logs.is_awaiting_reads();
         has_work

@@ -13,7 +13,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_correlate::{
-    CounterId, CounterMap, DAY_MS, Fact, Sealing, SiteTable, SummaryPlan, SummaryUpdate, get_day,
+    CounterId, CounterMap, DAY_MS, Fact, Rule, Sealing, SiteTable, SummaryPlan, SummaryUpdate,
+    get_day,
 };
 use hmesh_identity::SiteId;
 use serde::{Deserialize, Serialize};
@@ -236,11 +237,37 @@ impl HeldSummaries {
         self.abort_save();
     }
 
-    /// Does one slice of a save or else of a replay. Returns whether there was such work.
-    pub fn run_slice(&mut self, context: &mut Context, updates: &mut Vec<SummaryUpdate>) -> bool {
-        if self.continue_save(context).is_some() {
-            return true;
+    /// Counts those `facts` that a replay awaits. The index has derived them from `entries` for `rules`.
+    /// Returns whether that has advanced the next replay.
+    pub fn add_stored_facts(
+        &mut self,
+        (entries, facts): (&Coverage, &[Fact]),
+        rules: &[Arc<Rule>],
+        updates: &mut Vec<SummaryUpdate>,
+    ) -> bool {
+        let mut has_advanced = false;
+        for replay in &mut self.replays {
+            let awaited = entries.select_common(&replay.entries);
+            has_advanced = !awaited.is_empty() && self.table.is_counted_from(&replay.slots, rules);
+            if has_advanced {
+                let facts = facts.iter().filter(|fact| {
+                    awaited.contains(fact.source.into())
+                        && replay.days.contains(&get_day(fact.contribution.time_ms))
+                });
+                (self.table).add_facts(&Vec::from_iter(facts.cloned()), &replay.slots, updates);
+                replay.entries.subtract(&awaited);
+            }
         }
+        self.replays.retain(|replay| !replay.entries.is_empty());
+        has_advanced
+    }
+
+    /// Reads and counts some entries of the next replay. Returns whether there is one.
+    pub fn continue_replay(
+        &mut self,
+        context: &mut Context,
+        updates: &mut Vec<SummaryUpdate>,
+    ) -> bool {
         let Some(replay) = self.replays.last_mut() else {
             return false;
         };
@@ -350,7 +377,7 @@ impl HeldSummaries {
         }
     }
 
-    /// Starts a save, which [`Self::run_slice`] continues.
+    /// Starts a save, which [`Self::continue_save`] continues.
     pub fn save_if_due(&mut self, context: &Context) {
         let change_count = self.table.get_change_count();
         let first_open_day = get_first_open_day(context);
@@ -383,7 +410,7 @@ impl HeldSummaries {
 
     /// Copies one segment of a changed day, or seals one of a closed day that has been idle since the last
     /// save. Returns `None` if no save is in progress.
-    fn continue_save(&mut self, context: &mut Context) -> Option<()> {
+    pub fn continue_save(&mut self, context: &mut Context) -> Option<()> {
         let mut save = self.save.take()?;
         let Some((day, partition)) = save.pending_days.pop() else {
             self.finish_save(context, save);

@@ -377,16 +377,26 @@ impl SummaryServer {
         has_sent
     }
 
-    /// Does one slice of work on the summaries of a site. Returns whether there was any.
-    pub fn run_site_slice(&mut self, context: &mut Context) -> bool {
-        let has_worked = self.sites.values_mut().any(|served| {
-            let has_worked = served.held.run_slice(context, &mut self.updates);
-            served.queue_updates(
-                context,
-                &mut self.updates,
-                Priority::Backlog,
-                Urgency::Routine,
-            );
+    /// Does one slice of the derivation of an index, and one of the work on the summaries of a site, unless
+    /// the first has served both. Returns whether there was any.
+    pub fn run_rebuild_slice(&mut self, context: &mut Context, replicas: &mut Replicas) -> bool {
+        let (mut observed_site, mut is_shared) = (None, false);
+        let mut has_worked = replicas.run_rebuild_work(context, |site, entries, facts, rules| {
+            if let Some(served) = self.sites.get_mut(&site) {
+                observed_site = Some(site);
+                is_shared =
+                    (served.held).add_stored_facts((entries, facts), rules, &mut self.updates);
+            }
+        });
+        let (priority, urgency) = (Priority::Backlog, Urgency::Routine);
+        if let Some(served) = observed_site.and_then(|site| self.sites.get_mut(&site)) {
+            served.queue_updates(context, &mut self.updates, priority, urgency);
+        }
+        has_worked |= self.sites.iter_mut().any(|(site, served)| {
+            let may_replay = !is_shared || observed_site != Some(*site);
+            let has_worked = served.held.continue_save(context).is_some()
+                || may_replay && served.held.continue_replay(context, &mut self.updates);
+            served.queue_updates(context, &mut self.updates, priority, urgency);
             has_worked
         });
         self.enforce_memory_limit(context);

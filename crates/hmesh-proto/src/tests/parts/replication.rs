@@ -14,7 +14,7 @@ fn a_new_replica_indexes_the_stored_logs() {
         .site;
     replicas.open_replica(&mut context, site);
     assert!(!replicas.is_indexed(site));
-    while replicas.run_rebuild_work(&mut context) {}
+    while replicas.run_rebuild_work(&mut context, |_, _, _, _| {}) {}
     assert!(replicas.is_indexed(site));
     let engine = replicas.get_engine(&site).unwrap();
     assert_eq!(
