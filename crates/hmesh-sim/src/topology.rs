@@ -30,6 +30,8 @@ pub struct Topology {
     pub disk_budgets_mib: Vec<u32>,
     /// The retention period of each host at the start. Empty if all have the default.
     pub retentions_ms: Vec<i64>,
+    /// The setting of every node.
+    pub summary_memory_mib: f64,
     /// As [`MeshConfig::has_leaves`]. `HMESH_LEAVES` in the environment turns it on.
     pub has_leaves: bool,
     /// The number of archives in each site. A number in `HMESH_LEAVES` sets it.
@@ -53,6 +55,7 @@ impl Topology {
             delegated_nodes: BTreeSet::new(),
             disk_budgets_mib: Vec::new(),
             retentions_ms: Vec::new(),
+            summary_memory_mib: MeshConfig::default().summary_memory_mib,
             has_leaves: std::env::var_os("HMESH_LEAVES").is_some(),
             archive_count: (std::env::var("HMESH_LEAVES").ok())
                 .and_then(|count| count.parse().ok())
@@ -205,11 +208,7 @@ impl Topology {
             disk_budget_mib: self.disk_budgets_mib.get(host).copied(),
             has_leaves: self.has_leaves,
             archive_count: self.archive_count,
-            // In one of four random fleets, the summaries spill and the watches are suspended all the time.
-            summary_memory_mib: match self.name_salt % 4 {
-                3 => 1.0 / 256.0,
-                _ => MeshConfig::default().summary_memory_mib,
-            },
+            summary_memory_mib: self.summary_memory_mib,
             ..MeshConfig::default()
         }
     }

@@ -66,6 +66,10 @@ fn generate_scenario(
         seed,
         Topology::new(&sizes[..shore_site_count], &sizes[shore_site_count..]),
     );
+    if seed % 4 == 3 {
+        // The summaries then spill and the watches are suspended all the time.
+        scenario.topology.summary_memory_mib = 1.0 / 256.0;
+    }
     let flush_bytes = choose_one(rng, &[1 << 10, 8 << 10, 1 << 20]);
     scenario.store_options = StoreOptions {
         flush_bytes,
