@@ -371,7 +371,7 @@ impl HeldSummaries {
     }
 
     fn abort_save(&mut self) {
-        self.has_unsaved_files = true;
+        self.has_unsaved_files |= !self.file_numbers.is_empty();
         if self.save.take().is_some() {
             self.next_save_ms = i64::MIN;
         }
