@@ -8,10 +8,11 @@ use hmesh_store::file_system::UnsyncedWrites;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::host::Host;
 use crate::network::{Cut, Saturation};
 use crate::timeline::{HostCondition, Period};
 use crate::world::World;
-use crate::{CutDirection, HostIndex, Impairment};
+use crate::{CutDirection, Event, HostIndex, Impairment};
 
 /// An alert store commits asynchronously, so a crash loses the alerts of this last interval.
 pub const ALERT_COMMIT_MS: i64 = 50;
@@ -52,6 +53,8 @@ pub enum Target {
     Mirror,
     /// An owner of ring partitions.
     RingOwner,
+    /// A ring owner of this event's key.
+    KeyOwner(Event),
 }
 
 impl Target {
@@ -188,9 +191,28 @@ impl World<'_> {
         self.record_period(self.now_ms);
     }
 
+    fn find_key_owner(&mut self, event: Event) -> Option<HostIndex> {
+        let observation = &event.extract_observations(&mut self.extractor)[0];
+        let mut facts = Vec::new();
+        (self.first_rules).derive_facts(observation, &Default::default(), &mut facts);
+        let key = &facts.first()?.contribution.key;
+        self.scenario.topology.get_nodes().find(|&node| {
+            let Host {
+                process,
+                credentials,
+                ..
+            } = &self.hosts[node];
+            (process
+                .iter()
+                .flat_map(|process| process.mesh.get_owners(key).ring_owners))
+            .any(|name| name == credentials.identity().name)
+        })
+    }
+
     fn select_host(&mut self, target: Target) -> Option<HostIndex> {
         let has_role: fn(Roles) -> bool = match target {
             Target::Host(host) => return Some(host),
+            Target::KeyOwner(event) => return self.find_key_owner(event),
             Target::TreeRoot => |roles| roles.tree_root,
             Target::Gateway => |roles| roles.gateway,
             Target::UplinkPeer => |roles| !roles.uplink_sites.is_empty(),

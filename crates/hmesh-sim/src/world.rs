@@ -58,7 +58,7 @@ pub struct World<'a> {
     /// The pack with which every process starts.
     pub first_rules: Arc<RuleSet>,
     scheduler: Scheduler<WorldEvent>,
-    extractor: Extractor,
+    pub extractor: Extractor,
 }
 
 impl<'a> World<'a> {

@@ -89,6 +89,65 @@ fn a_new_link_replaces_the_records_of_its_site_and_repeats_its_watches() {
 }
 
 #[test]
+fn an_owner_subscribes_again_when_its_link_to_itself_has_closed() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.apply_input(OWNER, |mesh, _| {
+        mesh.context.close_link(crate::link::LOOPBACK, false)
+    });
+    fleet.submit_events(OWNER, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn an_owner_leaves_a_holder_that_stays_degraded() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 3)]);
+    fleet.run_for(REPAIR_MS);
+    let (site, feed) = fleet.get_feed(1, OWNER);
+    let find_holder = |fleet: &mut Fleet| {
+        let mesh = fleet.get_mesh(OWNER);
+        let link = mesh.ring.get_feed_link(site).unwrap();
+        let node = mesh.context.links.get_peer(link).unwrap().node;
+        (1..4)
+            .find(|host| fleet.get_identity(*host).node == node)
+            .unwrap()
+    };
+    let holder = find_holder(&mut fleet);
+    let message = Message::SummaryReply(site, feed, SummaryReply::Degraded(true));
+    fleet.inject_payload(holder, OWNER, Payload::Message(message));
+    fleet.run_for(1000);
+    assert_eq!(find_holder(&mut fleet), holder);
+    fleet.run_for(TIMELY_MS);
+    let successor = find_holder(&mut fleet);
+    fleet.run_for(REPAIR_MS);
+    assert!(successor != holder && find_holder(&mut fleet) == successor);
+}
+
+#[test]
+fn a_new_owner_writes_no_second_verdict_of_an_episode_with_a_sampled_one() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("vessel", 2)]);
+    let key = build_key(HUGE_RULE, "target");
+    fleet.submit_events(2, &key, 0..450);
+    fleet.submit_events(3, &key, 450..1000);
+    fleet.expect_alert(&key, REPAIR_MS);
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, DAY_MS);
+    for host in 0..2 {
+        let mesh = fleet.get_mesh(host);
+        assert_eq!(mesh.context.counters.verdicts, 0);
+        assert_eq!(
+            mesh.ring
+                .get_summaries()
+                .unwrap()
+                .get_watches()
+                .count_watches(),
+            0
+        );
+    }
+}
+
+#[test]
 fn a_witness_of_hundreds_of_facts_arrives_in_pages() {
     let (mut fleet, key) = (start_fleet(), build_key(HUGE_RULE, "target"));
     fleet.submit_events(1, &key, 0..450);

@@ -10,6 +10,7 @@ use super::commands::{
     add_blocks, add_late_restarts, add_operator_revocation, add_pack_sequence, add_publication,
     add_reenrolment, add_retirement, add_revocation,
 };
+use super::handoffs::add_handoff;
 use super::sites::{add_short_retention, add_site_clock_step, add_site_disk_loss};
 use super::streams::{
     add_attack_with_shared_id, add_copied_burst, add_copied_stream, add_equal_lines, add_saturation,
@@ -98,6 +99,8 @@ pub enum Feature {
     ThinLink,
     /// Operators block and unblock a few users, at any server
     Blocks,
+    /// The ring owners of a watched key crash, around the arrival of its last event
+    Handoffs,
 }
 
 impl Feature {
@@ -209,6 +212,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
                     scenario.add_fault(start_ms, duration_ms, fault);
                 }
             }
+            Feature::Handoffs => (0..3).for_each(|_| add_handoff(scenario, rng, end_ms)),
             Feature::ThinLink => add_thin_link(scenario, rng, end_ms),
             Feature::FullDisk => {
                 let target = choose_one(rng, &Target::ROLES);

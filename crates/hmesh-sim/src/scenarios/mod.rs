@@ -4,6 +4,7 @@ mod commands;
 mod faults;
 mod features;
 mod fleet;
+mod handoffs;
 mod long;
 mod random;
 mod sites;

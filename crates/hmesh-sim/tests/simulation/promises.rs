@@ -11,7 +11,11 @@ use hmesh_sim::{
 use rayon::prelude::*;
 
 /// These are drawn only by their own tests below.
-const SEPARATE_FEATURES: &[Feature] = &[Feature::CopiedFloods, Feature::CopiedBursts];
+const SEPARATE_FEATURES: &[Feature] = &[
+    Feature::CopiedFloods,
+    Feature::CopiedBursts,
+    Feature::Handoffs,
+];
 
 fn list_default_features() -> Vec<Feature> {
     let features = Feature::list_all().iter().copied();
@@ -49,6 +53,19 @@ fn publish_new_rule(scenario: &mut Scenario, time_ms: i64) {
         is_revocable: false,
     };
     scenario.add_command(time_ms, 0, command);
+}
+
+#[test]
+fn the_loss_of_a_key_s_owners_breaks_no_promise() {
+    let features = [
+        Feature::Handoffs,
+        Feature::Revocation,
+        Feature::PackSequences,
+    ];
+    let scenarios = (0..).map(|seed| generate_random(seed, &features));
+    let scenarios = scenarios.filter(|scenario| scenario.features.contains(&Feature::Handoffs));
+    (Vec::from_iter(scenarios.take(6)).par_iter())
+        .for_each(|scenario| drop(run_without_violations(scenario)));
 }
 
 #[test]

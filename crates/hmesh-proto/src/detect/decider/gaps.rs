@@ -256,7 +256,7 @@ impl Gaps {
     ) {
         let summaries = ring.get_owner().map(|owner| &owner.summaries);
         if let Some(end_ms) =
-            summaries.and_then(|summaries| summaries.find_loading_end_ms(context, query.episode))
+            summaries.and_then(|summaries| summaries.find_loading_end_ms(query.episode))
         {
             self.add_gap(GapCause::Loading, i64::MIN..end_ms, None);
         }

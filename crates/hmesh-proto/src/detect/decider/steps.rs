@@ -54,11 +54,12 @@ fn is_watched(ring: &RingOwner, episode: &Episode) -> bool {
 /// a sampled verdict, and they show whether an episode from before its rule's last change alerts.
 fn must_load_watch(parts: &Parts<'_>, episode: &Episode, rule: &Rule, witness: &Witness) -> bool {
     let verdicts = &parts.replicas.verdicts;
-    parts.ring.check_summaries(|summaries| {
-        (summaries.find_loading_end_ms(parts.context, episode)).is_some()
-    }) && (rule.definition().changed_ms > Some(witness.time_ms)
-        || !verdicts.find_logged(episode).is_empty()
-        || !verdicts.find_from_feeds(episode).is_empty())
+    parts
+        .ring
+        .check_summaries(|summaries| (summaries.find_loading_end_ms(episode)).is_some())
+        && (rule.definition().changed_ms > Some(witness.time_ms)
+            || !verdicts.find_logged(episode).is_empty()
+            || !verdicts.find_from_feeds(episode).is_empty())
 }
 
 /// Sends the missing proof requests of `proving`, and schedules its next step.

@@ -142,7 +142,9 @@ impl RingOwner {
     }
 
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
-        for holder in (self.owner.iter_mut()).flat_map(|owner| owner.holders.values_mut()) {
+        let Some(owner) = &mut self.owner else { return };
+        owner.summaries.remove_link_state(connection);
+        for holder in owner.holders.values_mut() {
             holder.connection.take_if(|used| *used == connection);
         }
     }

@@ -38,7 +38,8 @@ const SWEEP_INTERVAL_MS: i64 = 600_000;
 const MIN_COMPACTED_INDEX_BYTES: u64 = 16 << 20;
 
 pub(super) struct SummaryFeed {
-    connection: ConnectionId,
+    /// `None` once the link has closed. The loopback link returns with the same id.
+    connection: Option<ConnectionId>,
     /// Names the feed on the wire.
     id: u64,
     pub(super) table_id: FeedId,
@@ -132,8 +133,8 @@ impl SummaryOwner {
     fn send_requests(&mut self, context: &mut Context) {
         context.counters.watches += std::mem::take(&mut self.watches.started_count);
         for (site, request) in std::mem::take(&mut self.watches.requests) {
-            if let Some(feed) = self.feeds.get(&site) {
-                (context.links).send(feed.connection, Message::SummaryRequest(site, request));
+            if let Some(connection) = self.feeds.get(&site).and_then(|feed| feed.connection) {
+                (context.links).send(connection, Message::SummaryRequest(site, request));
             }
         }
     }
@@ -141,9 +142,17 @@ impl SummaryOwner {
     fn end_feed(&mut self, context: &mut Context, site: SiteId) -> Option<SummaryFeed> {
         let feed = self.feeds.remove(&site)?;
         let request = Message::SummaryRequest(site, SummaryRequest::Unsubscribe);
-        context.links.send(feed.connection, request);
+        if let Some(connection) = feed.connection {
+            context.links.send(connection, request);
+        }
         self.table.close_feed(feed.table_id);
         Some(feed)
+    }
+
+    pub fn remove_link_state(&mut self, connection: ConnectionId) {
+        for feed in self.feeds.values_mut() {
+            feed.connection.take_if(|used| *used == connection);
+        }
     }
 
     /// Ends all feeds. The next reconciliation loads everything again, under the present rules.
@@ -204,7 +213,8 @@ impl SummaryOwner {
             self.forget_other_episodes(context);
         }
         for (site, connection) in links {
-            let is_new = (self.feeds.get(&site)).is_none_or(|feed| feed.connection != connection);
+            let is_new =
+                (self.feeds.get(&site)).is_none_or(|feed| feed.connection != Some(connection));
             if is_new {
                 self.replace_feed(context, site, connection);
             }
@@ -228,7 +238,7 @@ impl SummaryOwner {
         let former = self.end_feed(context, site);
         self.watches.remove_claims(site);
         let feed = SummaryFeed {
-            connection,
+            connection: Some(connection),
             id: context.allocate_id(),
             table_id: self.table.open_feed(),
             is_complete: false,
@@ -258,7 +268,7 @@ impl SummaryOwner {
         reply: SummaryReply,
     ) -> Option<Delivery> {
         let feed = (self.feeds.get_mut(&site))
-            .filter(|feed| (feed.connection, feed.id) == (connection, id))?;
+            .filter(|feed| (feed.connection, feed.id) == (Some(connection), id))?;
         let (clock_ms, mut delivery) = (context.clock_ms, None);
         match reply {
             SummaryReply::Records(priority, batch) => {
@@ -363,8 +373,7 @@ impl SummaryOwner {
 
     fn may_lack_claims(&self, context: &Context) -> bool {
         context.clock_ms < self.acquired_ms + DIAL_TIME_MS
-            || (self.feeds.values())
-                .any(|feed| !feed.has_claims || context.links.get(feed.connection).is_none())
+            || (self.feeds.values()).any(|feed| !feed.has_claims || feed.connection.is_none())
     }
 
     /// Evaluates the entities of some shards whose changes or candidates had no room. Returns whether
@@ -492,10 +501,9 @@ impl SummaryOwner {
     }
 
     /// Returns the time below which a connected site has yet to send the stored facts of `episode`.
-    pub fn find_loading_end_ms(&self, context: &Context, episode: &Episode) -> Option<i64> {
-        let is_connected = |site: &SiteId| {
-            (self.feeds.get(site)).is_some_and(|feed| context.links.get(feed.connection).is_some())
-        };
+    pub fn find_loading_end_ms(&self, episode: &Episode) -> Option<i64> {
+        let is_connected =
+            |site: &SiteId| (self.feeds.get(site)).is_some_and(|feed| feed.connection.is_some());
         (self.get_started_watch(episode)?.sites.iter())
             .filter(|(_, progress)| matches!(progress.end, None | Some(PageEnd::Unfinished)))
             .filter(|(site, _)| is_connected(site))
