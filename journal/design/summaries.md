@@ -1,10 +1,10 @@
-# The ring on summaries, in shadow mode
+# Summaries and watches
 
 ## The problem
 
 A ring owner loads and indexes every fact of its partitions. That costs about 200 bytes an observation for three owners, a new owner needs
 9 minutes at the dense fleet's load, and settlement exists only to bound that load. The plan is that sites export counters, and that an owner
-fetches facts only for the keys that those do not rule out. This entry covers everything but the switch.
+fetches facts only for the keys that those do not rule out. This entry covers everything but [the switch](ring-switch.md), and describes the state before it.
 
 All times are CPU times of one thread, on a shared AMD EPYC with two to three times as many busy threads as cores. The bytes are from
 `summary_benchmark`, which runs the real tables, codecs and engine over a model of the links. It charges an 11-byte header for every change,
@@ -92,7 +92,7 @@ With those fixed, 300 seeds with all features broke no invariant. The watches su
 A scripted test showed a fourth: an outline's answers bring facts that the mirror does not hold yet, so its summaries lack them. A mirror with an outlined backlog
 reports itself as incomplete. The gateway must send summaries before outlines can go.
 
-## Why the switch is not made
+## Why the switch came later
 
 Outlines, the fleet's watchlist, the comparison of floods and the requests for copies all read the owner's index of all facts, and each needs a replacement first.
 Summaries are also not bounded in memory yet: a flood of distinct keys costs a holder about 190 bytes a key on the current day, and an owner 45 to 60 a record.

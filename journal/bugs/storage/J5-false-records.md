@@ -1,16 +1,15 @@
 # J5: one compromised shore node records a false delivery or a false settlement
 - Class: S
-- State: partly fixed
+- State: fixed
 - Found by: a reading of the journal, by a model
-- Test: `crates/hmesh-proto/src/tests/expiry.rs`: `a_shore_node_cannot_record_a_delivery_without_a_receipt`; expected to fail: `crates/hmesh-proto/src/tests/settlement.rs`: `a_false_settlement_of_one_shore_node_hides_no_late_episode`
+- Test: `crates/hmesh-proto/src/tests/expiry.rs`: `a_shore_node_cannot_record_a_delivery_without_a_receipt`; `crates/hmesh-proto/src/tests/handoffs.rs`: `a_false_settlement_of_one_shore_node_hides_no_late_episode`
 - Rerun: it has no check
-- Cost: as T15
-- Remaining: a compromised shore node can hide a cross-site episode whose evidence arrives more than about 20 minutes late, by logging that evidence as settled. No evidence or verdict is deleted, and `hmesh revoke --void-history` brings the alert
+- Cost: as T15. A new ring owner loads the summaries of the whole retention period
 
 A false delivery is fixed: every node checks the console's signature on a receipt before it lets a verdict expire (T15). A false settlement
 deletes nothing either, because 0.2 no longer expires settled evidence early.
 
-A false settlement still keeps owners from loading old evidence. Two designs were worked out, and neither was built. Owners' signatures in
+**The fix** was to [delete settlement](../../design/ring-switch.md). Such entries are now ignored. Before that, a false settlement kept owners from loading old evidence. Two designs were worked out, and neither was built. Owners' signatures in
 each settlement would take one certificate and signature for each of several hundred delegates, every five minutes, on every vessel's
 downlink. Requiring two writers from different sites, each with confirmations from two sites, doubles the rounds, voids all of 0.1's
 settlements at the upgrade, and cannot protect a fleet with one port. Under both, the same node could still withhold that evidence as a feed
