@@ -90,6 +90,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N65](detection/N65-simulated-p99-near-faults.md) | in the simulator, the p99 of alerts in a site or just after a fault can exceed 5 s | P | open |
 | [N70](detection/N70-copies-of-release-0-1-serve-further-steps.md) | copies that release 0.1 acknowledged serve further steps of an ordered rule | W | fixed |
 | [N71](detection/N71-further-event-removes-an-ordered-episode.md) | a further event of the same millisecond removes an episode of a nested ordered rule | W | fixed |
+| [N136](detection/N136-evidence-that-is-not-followed.md) | some evidence of an alert is not followed | L | open |
 | [N90](detection/N90-search-for-an-allocation-has-a-budget.md) | the search that divides a millisecond among ordered steps has a budget | W | partly fixed |
 | [S10](detection/S10-revoked-holder-answers-for-its-site.md) | a holder that has just been revoked answers for its site without the members that refuse it | W | open |
 | [S11](detection/S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | open |
@@ -514,6 +515,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
+| [N135](trust/N135-attested-evidence.md) | one node attests the evidence of an alert | S | open |
 | [T40](trust/T40-revoked-server.md) | a revoked server confirms commands that never leave it | S | limit |
 | [T301](trust/T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | limit |
 | [T303](trust/T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S | limit |

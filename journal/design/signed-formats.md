@@ -22,6 +22,7 @@ A site is upgraded as a whole, so messages inside one were free to change.
 | a publication's history | new keys of `lineage.json`, inside the signed pack | ignores them, and loads the pack | a new control command, which an old vessel would relay without applying |
 | [deliveries](console-state.md) and [`single_source`](gaps.md) | the annotation actions `deliver`, `attempt`, `mark_single_source` and `clear_single_source` | stores them without effect | a stream of their own |
 | a proof's pack | a prefix of the exported file, after a zero byte, which no verdict starts with | cannot verify the file | the pack in each verdict, which crosses the uplink |
+| [`evidence-of`](evidence-of.md), after 0.3.1 | evidence kind 130, with a field of the tag `0xFFFFFFFC`; the key `is_alert_evidence` of a listed rule | stores and relays the entry without evaluating it, like 0.3.1. It refuses the pack, and a verdict of such a rule | kind 129, which would pass for an event of the deriving node |
 | [findings](findings.md), after 0.3.1 | kind 1 in the attributes of version 3, and a header that names no real episode | stores and relays it, like 0.3.1, and does not record it as delivered | a stream of their own |
 
 The rejected options were ruled out by the constraints, and none was built. The wire version stays 2: new messages are appended variants, and a deleted one keeps its index.
@@ -32,7 +33,6 @@ Releases 0.3.0 and 0.3.1 write none of these.
 
 | for | value | what 0.3 does with it |
 | --- | --- | --- |
-| `evidence-of` | evidence kind 130 | stores and relays it, and neither evaluates nor settles it |
 | further attributes of an observation | field tags from `0xFFFFFF00` up | ignores them |
 
 A field's tag is otherwise a hash of its name, and nothing keeps that out of the reserved range. The chance is one in 17 million for each name.

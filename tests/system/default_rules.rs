@@ -198,6 +198,43 @@ fn opening_attack_over_ten_minutes_to_five_days_raises_exactly_one_alert() {
 }
 
 #[test]
+fn an_intruder_is_followed_from_an_alerted_address_to_an_account_and_further_hosts() {
+    let mut logs = Logs::new(MINUTE_MS);
+    logs.add_login(0, "192.0.2.1", "ops");
+    logs.add_opening_attack(INTRUDER, "fleet.example", "AXFR");
+    logs.add_login(0, "192.0.2.2", "alice");
+    assert_eq!(logs.list_alerts(), ["ip_risk"]);
+    logs.add_login(0, "198.51.100.7", "Ops@corp.example");
+    assert_eq!(logs.list_alerts(), ["attacked_account_login", "ip_risk"]);
+    logs.add_login(1, "10.9.0.1", r"CORP\ops");
+    logs.add_login(2, "10.9.0.2", "ops");
+    let alerts = run_rules_test("builtin", &logs.lines);
+    let [address, login, movement] = &alerts[..] else {
+        panic!("expected three alerts: {alerts:?}");
+    };
+    assert_eq!(movement["rule"], "compromised_account_movement");
+    for (alert, followed) in [(login, address), (movement, login)] {
+        assert_eq!(alert["entity"], json!({"user.name": "ops"}));
+        let mut evidence = alert["evidence"].as_array().unwrap().iter();
+        assert!(evidence.any(|item| item["evidence_of"] == json!([followed["id"]])));
+        assert!(alert["sources"].as_array().unwrap().len() >= 2);
+    }
+}
+
+#[test]
+fn a_guessed_account_is_followed_only_to_a_second_address() {
+    let mut logs = Logs::new(1000);
+    (0..10).for_each(|_| logs.add_failure(0, INTRUDER, "ops"));
+    (0..2).for_each(|_| logs.add_login(1, INTRUDER, "ops"));
+    assert_eq!(logs.list_alerts(), ["brute_force_then_login"]);
+    logs.add_login(1, "198.51.100.7", "ops");
+    assert_eq!(
+        logs.list_alerts(),
+        ["attacked_account_login", "brute_force_then_login"]
+    );
+}
+
+#[test]
 fn typos_bots_and_survey_scanners_raise_no_alert_above_low() {
     let mut logs = Logs::new(1000);
     logs.add_mistyped_passwords();

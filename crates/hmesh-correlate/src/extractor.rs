@@ -47,8 +47,8 @@ impl Extractor {
         let plan_recording = |original_name: &String| {
             let detection_id = hash_name(original_name);
             rules.iter_leaves(detection_id).next()?;
-            let mut fields: Vec<_> = (rules.iter_leaves(detection_id))
-                .flat_map(|(_, leaf)| &leaf.fields)
+            let mut fields: Vec<_> = (rules.list_reading_leaves(detection_id).into_iter())
+                .flat_map(|leaf| &leaf.fields)
                 .filter(|field| !field.name.is_constant())
                 .flat_map(|field| field.name.candidates())
                 .filter(|name| ![SITE_FIELD, UPLINK_FIELD].contains(name))

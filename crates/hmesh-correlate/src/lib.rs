@@ -5,6 +5,7 @@
 //! into an [`Engine`], which stores them in an [`EvidenceIndex`] and finds the [`Episode`]s. A
 //! [`Witness`] proves an episode to anyone who has the [`Rule`].
 
+mod alert_evidence;
 mod busy_keys;
 mod counter;
 mod decay;
@@ -37,6 +38,7 @@ mod thinning;
 mod token_bucket;
 mod versions;
 
+pub use alert_evidence::AlertLink;
 pub use busy_keys::BusyKeys;
 pub use engine::{
     Engine, FactUse, Limits, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery, Statistics,

@@ -224,6 +224,30 @@ impl RuleSet {
         (self.get_rule(id)).is_some_and(|rule| self.pack.has_findings(rule.name()))
     }
 
+    /// Whether an alerting correlation lists the evidence of the one with `id`.
+    pub fn is_followed(&self, id: RuleId) -> bool {
+        (self.get_rule(id)).is_some_and(|rule| {
+            self.leaves_by_detection
+                .contains_key(&rule.get_evidence_id())
+        })
+    }
+
+    /// Returns the leaves that read the events of the detection rule `detection_id`, directly or as the
+    /// evidence of alerts.
+    pub(crate) fn list_reading_leaves(&self, detection_id: u32) -> Vec<&Leaf> {
+        let (mut leaves, mut ids, mut index) = (Vec::new(), vec![detection_id], 0);
+        while let Some(&id) = ids.get(index) {
+            for (rule, leaf) in self.iter_leaves(id) {
+                leaves.push(leaf);
+                if !ids.contains(&rule.get_evidence_id()) {
+                    ids.push(rule.get_evidence_id());
+                }
+            }
+            index += 1;
+        }
+        leaves
+    }
+
     /// Returns the alerting correlation called `name`.
     pub fn find_rule(&self, name: &str) -> Option<&Arc<Rule>> {
         self.rules.iter().find(|rule| rule.name() == name)

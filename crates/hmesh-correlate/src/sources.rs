@@ -88,6 +88,8 @@ fn find_differing_copies(older: &[HostCopy], newer: &[HostCopy]) -> Option<[Host
 ///
 /// Relays can give the copies of one event different hosts, which are then aliases. So each of the
 /// two events must also name a host that no copy of the other names.
+///
+/// The evidence of an alert is a pair by itself: it has two sources, and no copy can refute that.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HostTest {
     /// For names and for addresses, newest first: the copies that can be the newest to differ from
@@ -105,6 +107,20 @@ impl HostTest {
     #[inline]
     pub fn add_event(&mut self, plan: &Plan, entries: &[KeyFact]) {
         visit_distinct_events(plan, entries, |event| self.add_copies(event));
+        let is_alert_evidence = |entry: &&KeyFact| {
+            (plan.leaves.get(entry.leaf as usize)).is_some_and(|leaf| leaf.is_alert_evidence)
+        };
+        if plan.lists_alert_evidence
+            && let Some(entry) = entries.iter().find(is_alert_evidence)
+        {
+            let copy = HostCopy {
+                time_ms: entry.time_ms,
+                fingerprint: entry.fingerprint,
+                node: entry.source.node,
+                host: entry.provenance.get_host().unwrap_or_default(),
+            };
+            self.pair = Some([copy; 2]);
+        }
     }
 
     #[inline]

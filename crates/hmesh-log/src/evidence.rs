@@ -7,6 +7,8 @@
 pub const MAX_EVIDENCE_BYTES: usize = hmesh_correlate::MAX_OBSERVATION_BYTES;
 pub(crate) const HEADER_BYTES: usize = 21;
 pub(crate) const OBSERVATION_KIND: u8 = 129;
+/// An observation with a [`hmesh_correlate::AlertLink`]. Earlier releases must not take it for an event of its origin.
+pub(crate) const ALERT_EVIDENCE_KIND: u8 = 130;
 /// Times from a peer must lie within this distance of 1970 (about 4,400 years).
 const TIME_LIMIT_MS: i64 = 1 << 47;
 
@@ -61,5 +63,5 @@ pub fn get_event_time(entry: &[u8]) -> Option<i64> {
 /// Whether only a later release can derive facts from `entry`.
 #[inline]
 pub fn is_unknown_kind(entry: &[u8]) -> bool {
-    Header::split(entry).is_some_and(|(header, _)| header.kind > OBSERVATION_KIND)
+    Header::split(entry).is_some_and(|(header, _)| header.kind > ALERT_EVIDENCE_KIND)
 }

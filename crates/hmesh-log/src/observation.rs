@@ -10,7 +10,7 @@ use hmesh_identity::{Identity, Uplink};
 
 use crate::contribution::decode_fact;
 use crate::encoding::{put_bytes, put_varint, take_bytes, take_varint};
-use crate::evidence::{Header, OBSERVATION_KIND};
+use crate::evidence::{ALERT_EVIDENCE_KIND, Header, OBSERVATION_KIND};
 use crate::{Position, Stream};
 
 /// Returns the log entry of `observation`.
@@ -26,7 +26,10 @@ pub fn encode_observation(observation: &Observation) -> Vec<u8> {
         prefix: (u64::from(first_detection) << 32 | u64::from(observation.pack_id)).to_le_bytes(),
         fingerprint: observation.fingerprint,
         time_ms: observation.time_ms,
-        kind: OBSERVATION_KIND,
+        kind: match observation.get_alert_link() {
+            Some(_) => ALERT_EVIDENCE_KIND,
+            None => OBSERVATION_KIND,
+        },
     };
     let mut layout = Vec::with_capacity(4 * detections.len() + 5 * fields.len());
     put_varint(detections.len() as u64, &mut layout);
@@ -53,8 +56,8 @@ fn decode_value(bytes: &[u8]) -> Option<Value> {
 /// Reverses [`encode_observation`]. Returns `None` for a malformed entry, or one of another kind.
 #[inline]
 pub fn decode_observation(entry: &[u8]) -> Option<Observation> {
-    let (header, mut body) =
-        Header::split(entry).filter(|(header, _)| header.kind == OBSERVATION_KIND)?;
+    let (header, mut body) = Header::split(entry)
+        .filter(|(header, _)| matches!(header.kind, OBSERVATION_KIND | ALERT_EVIDENCE_KIND))?;
     let prefix = u64::from_le_bytes(header.prefix);
     let mut layout = take_bytes(&mut body)?;
     let mut observation = Observation {

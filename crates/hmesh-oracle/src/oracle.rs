@@ -255,7 +255,10 @@ impl<E: Ord + Clone> Oracle<E> {
             copy.is_acknowledged_by(alert.detected_ms - PROPAGATION_MS) && is_reachable(copy)
         };
         let is_alias_known = |copy: &EventCopy| !copy.may_be_withheld && is_known(&copy.delivery);
-        if !self.needs_two_sources || has_two_hosts(&events, |_| true, is_alias_known) {
+        if !self.needs_two_sources
+            || (events.iter()).any(|event| rule.has_alert_evidence(event.matched_rules))
+            || has_two_hosts(&events, |_| true, is_alias_known)
+        {
             return Ok(());
         }
         find_single_source(&events, is_known)

@@ -18,6 +18,8 @@ pub struct Rule {
 pub enum Input {
     /// The detection rule with this bit index in `Delivery::matched_rules`.
     Detection(u32),
+    /// An item `evidence-of`. The caller adds a delivery with this bit for each event that it matches.
+    AlertEvidence(u32),
     /// An inner correlation.
     Nested {
         /// The correlation.
@@ -30,7 +32,7 @@ pub enum Input {
 impl Input {
     pub(crate) fn get_detection_mask(&self) -> u32 {
         match self {
-            Input::Detection(index) => 1 << index,
+            Input::Detection(index) | Input::AlertEvidence(index) => 1 << index,
             Input::Nested { rule, .. } => rule.get_detection_mask(),
         }
     }
@@ -83,9 +85,18 @@ impl Rule {
         (self.inputs.iter()).fold(0, |mask, input| mask | input.get_detection_mask())
     }
 
+    /// Whether `matched_rules` has the bit of an item `evidence-of`, which has two sources by itself.
+    pub(crate) fn has_alert_evidence(&self, matched_rules: u32) -> bool {
+        self.inputs.iter().any(|input| match input {
+            Input::Detection(_) => false,
+            Input::AlertEvidence(bit) => matched_rules >> bit & 1 == 1,
+            Input::Nested { rule, .. } => rule.has_alert_evidence(matched_rules),
+        })
+    }
+
     fn iter_inner_rules(&self) -> impl Iterator<Item = &Rule> {
         self.inputs.iter().filter_map(|input| match input {
-            Input::Detection(_) => None,
+            Input::Detection(_) | Input::AlertEvidence(_) => None,
             Input::Nested { rule, .. } => Some(rule),
         })
     }

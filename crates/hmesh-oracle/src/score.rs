@@ -105,7 +105,7 @@ impl Evaluator {
         let mut matches = Vec::from_iter(events.iter().map(|event| build_match(event, 0)));
         for (index, input) in rule.inputs.iter().enumerate() {
             match input {
-                Input::Detection(bit) => {
+                Input::Detection(bit) | Input::AlertEvidence(bit) => {
                     for (found, event) in matches.iter_mut().zip(events) {
                         found.inputs |= (event.matched_rules >> bit & 1) << index;
                     }

@@ -122,6 +122,7 @@ impl Search<'_> {
         is_exact: bool,
     ) -> bool {
         has_two_hosts(events, is_counted, |_| true)
+            || (events.iter()).any(|event| self.rule.has_alert_evidence(event.matched_rules))
             || self.accepts_by_node
                 && has_two_nodes(events)
                 && !(is_exact && differs_only_in_withheld_events(events))

@@ -69,6 +69,27 @@ fn build_risk_kind(weights: &[f64]) -> Kind {
 }
 
 #[test]
+fn the_evidence_of_an_alert_has_two_sources_by_itself() {
+    for (input, expected) in [
+        (Input::Detection(0), false),
+        (Input::AlertEvidence(0), true),
+    ] {
+        let rule = Rule {
+            inputs: vec![input],
+            ..build_rule(Kind::EventCount, 1.0)
+        };
+        let oracle = build_rule_oracle(rule, &[build_copy(1, 0, 0)]);
+        assert_eq!(oracle.find_required_episodes().len(), usize::from(expected));
+        assert_eq!(
+            oracle
+                .check_alert(&build_alert(0, 1.0, 0), |_| true)
+                .is_ok(),
+            expected
+        );
+    }
+}
+
+#[test]
 fn scores_follow_the_definitions() {
     let deliveries = [
         (1, 0, 0b001, 9),

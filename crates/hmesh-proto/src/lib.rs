@@ -23,6 +23,7 @@
 //! | `fleet::ring` | which partitions a node owns, and which holders feed it |
 //! | `detect::replicas` | the index of each held site |
 //! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
+//! | `detect::alert_evidence` | from an alert to evidence, for `evidence-of` |
 //! | `control` | operators' commands, and analysts' actions |
 //! | `query` | analysts' questions, deciders' requests for copies, and problems for operators; announcements between outputs |
 //! | `mesh` | [`Mesh`], which routes between all of them |

@@ -30,6 +30,8 @@ pub const MAX_TIMESPAN_MS: i64 = 366 * 86_400_000;
 pub const RULE_FIELD: &str = "hmesh.rule";
 /// The derived field whose values are the ATT&CK tactics in the tags of that rule.
 pub const TACTIC_FIELD: &str = "hmesh.tactic";
+/// The derived field whose value is `user.name` without a `DOMAIN\` prefix or an `@domain` suffix.
+pub const ACCOUNT_FIELD: &str = "hmesh.account";
 
 /// A correlation rule with every reference resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +99,15 @@ impl Correlation {
             titles.extend(title.map(|title| (rule.name.clone(), title.clone())));
             (rule.nested.iter()).for_each(|nested| nested.collect_titles(is_needed, titles));
         }
+    }
+
+    /// Returns the names in its items `evidence-of`, and in those of its nested correlations.
+    pub fn list_followed_rules(&self) -> Vec<&str> {
+        let names = self.rules.iter().flat_map(|rule| match &rule.nested {
+            Some(nested) => nested.list_followed_rules(),
+            None => Vec::from_iter(rule.is_alert_evidence.then_some(&*rule.name)),
+        });
+        names.collect()
     }
 
     /// Returns the JSON that verdicts sign.
@@ -191,6 +202,10 @@ pub struct ListedRule {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "deserialize_nested")]
     pub nested: Option<Box<Correlation>>,
+    /// Whether this is `{evidence-of: name}`, which matches the events that the alerts of the correlation
+    /// `name` list. Then `nested` is `None`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_alert_evidence: bool,
 }
 
 /// An event field as a rule names it.
@@ -216,7 +231,9 @@ impl FieldName {
 
     /// Returns the names to look up, in order. The first that the event has supplies the values.
     pub fn candidates(&self) -> impl Iterator<Item = &str> {
+        // A sender's own value of a derived field is ignored.
         std::iter::once(&self.name)
+            .filter(|name| *name != ACCOUNT_FIELD)
             .chain(&self.fallbacks)
             .map(String::as_str)
     }

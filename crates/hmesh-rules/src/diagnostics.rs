@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use crate::Correlation;
 use crate::expression::Expression;
 use crate::sigma::document::{Catalog, Document};
 use crate::sigma::selector::{iter_selectors, select_rules};
 use crate::sigma::yaml::Node;
 use crate::site_local::SITE_FIELDS;
+use crate::{ACCOUNT_FIELD, Correlation};
 
 /// The top-level field sets of ECS, and that of Winlogbeat.
 const ECS_ROOTS: &str = "agent client cloud container data_stream destination device dll dns \
@@ -143,7 +143,8 @@ pub(crate) fn check_correlation(
                 .resolve_reference(&rule.name, document.section)
                 .ok()?];
             let fields = rule.group_by_fields.iter().chain(&rule.counted_fields);
-            let mut fields = fields.filter(|field| !field.is_constant());
+            let mut fields =
+                fields.filter(|field| !field.is_constant() && field.name != ACCOUNT_FIELD);
             if let Some(field) = fields
                 .clone()
                 .find(|field| is_misspelled_field(&field.name))

@@ -116,6 +116,7 @@ impl From<ListedRuleV1> for ListedRule {
             cap: None,
             group_by_fields: convert_all(old.group_by_fields),
             counted_fields: convert_all(old.counted_fields),
+            is_alert_evidence: false,
             nested: old.nested.map(|nested| Box::new((*nested).into())),
         }
     }

@@ -42,6 +42,9 @@ struct Arguments {
     /// The features to omit, comma-separated
     #[arg(long, value_enum, value_delimiter = ',')]
     without: Vec<Feature>,
+    /// Adds the rules with `evidence-of` to every pack
+    #[arg(long)]
+    followers: bool,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -64,7 +67,7 @@ struct Arguments {
 
 impl Arguments {
     fn generate_scenario(&self, seed: u64) -> Scenario {
-        match self.scenario {
+        let scenario = match self.scenario {
             ScenarioName::Random => generate_random(seed, &self.features),
             ScenarioName::Extended => generate_extended(seed, &self.features),
             ScenarioName::Fleet => generate_fleet(seed),
@@ -74,6 +77,10 @@ impl Arguments {
                 generate_vessel_outage(seed, self.hours.unwrap_or(14 * 24) * HOUR_MS)
             }
             ScenarioName::Churn => generate_churn(seed, self.hours.unwrap_or(24) * HOUR_MS),
+        };
+        Scenario {
+            has_followers: self.followers,
+            ..scenario
         }
     }
 }

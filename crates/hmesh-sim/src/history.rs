@@ -92,6 +92,12 @@ pub struct History {
     pub findings: Vec<ServedAlert>,
     /// Like `console_alerts`, for findings.
     pub console_findings: Vec<StoredAlert>,
+    /// Whether the packs have the rules with `evidence-of`.
+    pub has_followers: bool,
+    /// The alerts of those rules, which are not in `alerts`.
+    pub follower_alerts: Vec<ServedAlert>,
+    /// Those that the console lists at the end, which are not in `console_alerts`.
+    pub console_follower_alerts: Vec<StoredAlert>,
     /// The ids of the alerts that a client has read, which followed the console through the run.
     pub followed_ids: BTreeSet<String>,
     /// When the console first found that one node had all events of an alert, by its id.

@@ -7,6 +7,7 @@
 mod alert_store;
 mod checks;
 mod fault;
+mod follower;
 mod history;
 mod host;
 mod network;

@@ -179,7 +179,11 @@ impl World<'_> {
             Command::PublishRules { pack, is_revocable } => {
                 signer = usize::from(is_revocable);
                 let publications = &mut self.history.publications;
-                let sources = pack.build_sources(self.scenario.omitted_rules, publications.len());
+                let sources = pack.build_sources(
+                    self.scenario.omitted_rules,
+                    self.scenario.has_followers,
+                    publications.len(),
+                );
                 publications.push(Publication {
                     pack,
                     command_index: Some(self.history.commands.len()),

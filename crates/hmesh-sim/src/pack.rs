@@ -3,6 +3,7 @@
 use hmesh_correlate::{RuleSet, RuleSource};
 
 use crate::RuleKind;
+use crate::follower::{FOLLOWED_RULES, format_follower};
 
 /// One difference from the first pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +45,10 @@ impl PackChange {
                 (", step_1", ", renamed"),
                 ("or step_1", "or renamed"),
             ],
-            Self::RenameCorrelation => &[("name: event_count", "name: renamed_count")],
+            Self::RenameCorrelation => &[
+                ("name: event_count", "name: renamed_count"),
+                ("of: event_count", "of: renamed_count"),
+            ],
             Self::BroadenDetection => &[("contains: step_2}", "contains: [step_2, added]}")],
             Self::RaiseThreshold => &[(
                 "[raised]\n  timespan: 1m\n  condition: {gte: 4}",
@@ -109,9 +113,14 @@ impl Pack {
     pub(crate) fn build_sources(
         self,
         omitted_rules: &[RuleKind],
+        has_followers: bool,
         publication_index: usize,
     ) -> Vec<RuleSource> {
+        let followed = (FOLLOWED_RULES.into_iter())
+            .filter(|rule| has_followers && !omitted_rules.contains(rule));
+        let followers = Vec::from_iter(followed.map(format_follower));
         let mut documents = Vec::from_iter(include_str!("rules.yml").split("---\n"));
+        documents.extend(followers.iter().map(String::as_str));
         for rule in RuleKind::ALL {
             if omitted_rules.contains(&rule) || self.find_rule_index(rule).is_none() {
                 let name_line = format!("name: {}\n", rule.get_name());

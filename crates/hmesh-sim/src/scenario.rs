@@ -53,6 +53,8 @@ pub struct Scenario {
     pub store_options: StoreOptions,
     /// The correlations that no pack has. No event may give evidence to them.
     pub omitted_rules: &'static [RuleKind],
+    /// Whether every pack has the rules with `evidence-of`.
+    pub has_followers: bool,
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
     /// The optional parts that a generator has added.
@@ -70,6 +72,7 @@ impl Scenario {
             topology,
             store_options: StoreOptions::default(),
             omitted_rules: &[],
+            has_followers: false,
             queries_scores: true,
             features: Vec::new(),
             actions: Vec::new(),

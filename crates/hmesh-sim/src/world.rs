@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::alert_store::ConsoleStore;
 use crate::fault::ALERT_COMMIT_MS;
+use crate::follower::FOLLOWER_PREFIX;
 use crate::history::{History, Publication, Quarantine, ScoreReply, ServedAlert, Submission};
 use crate::host::{Host, Input, Request};
 use crate::network::{Network, ProcessState, TransportEvent};
@@ -66,7 +67,8 @@ impl<'a> World<'a> {
         let topology = &scenario.topology;
         let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed);
         let (office, credentials) = Office::enrol_fleet(topology, &mut rng);
-        let sources = Pack::default().build_sources(scenario.omitted_rules, 0);
+        let sources =
+            Pack::default().build_sources(scenario.omitted_rules, scenario.has_followers, 0);
         let first_rules = Arc::new(RuleSet::compile(&sources).expect("rules.yml is valid"));
         let mut scheduler = Scheduler::default();
         for host in topology.get_hosts() {
@@ -89,6 +91,7 @@ impl<'a> World<'a> {
                     command_index: None,
                     is_accepted: true,
                 }],
+                has_followers: scenario.has_followers,
                 ..History::default()
             },
             office,
@@ -125,7 +128,9 @@ impl<'a> World<'a> {
         self.run_until(end_ms);
         let alert_count = self.history.alerts.len();
         self.follow_alerts();
-        let console_alerts = self.console_store.list_alerts(0).alerts;
+        let (console_follower_alerts, console_alerts) =
+            (self.console_store.list_alerts(0).alerts.into_iter())
+                .partition(|stored| stored.alert.rule.starts_with(FOLLOWER_PREFIX));
         self.history.console_findings = self.console_store.list_findings();
         self.history.final_publication_indexes = (self.hosts.iter().enumerate())
             .filter_map(|(index, host)| {
@@ -148,6 +153,7 @@ impl<'a> World<'a> {
         History {
             end_ms,
             console_alerts,
+            console_follower_alerts,
             ..self.history
         }
     }
@@ -297,7 +303,8 @@ impl<'a> World<'a> {
                 is_satellite: identity.uplink == Uplink::Satellite,
                 ..Default::default()
             };
-            self.first_rules
+            (self.first_rules.find_rule(event.rule.get_name()))
+                .expect("the first pack has every unchanged rule")
                 .derive_facts(observation, &origin, &mut facts);
             let contribution = &facts[0].contribution;
             let score = process
@@ -447,6 +454,16 @@ impl<'a> World<'a> {
                     }
                 }
                 Output::Verdict { position, outcome } => match *outcome {
+                    VerdictOutcome::Accepted { alert, .. }
+                        if alert.rule.starts_with(FOLLOWER_PREFIX) =>
+                    {
+                        history.follower_alerts.push(ServedAlert {
+                            host: index,
+                            time_ms: self.now_ms,
+                            position,
+                            alert,
+                        })
+                    }
                     VerdictOutcome::Accepted { alert, .. } => {
                         tracing::info!(entity = ?alert.entity, window = %alert.window.start, alert.detected_by, alert.verified, "alert");
                         alert_indexes.push(history.alerts.len());

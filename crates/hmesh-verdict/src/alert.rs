@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{Fact, Key, Observation, Rule, Source, Witness};
+use hmesh_correlate::{AlertLink, Fact, Key, Observation, Rule, Source, Witness};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Unix milliseconds, written as RFC 3339 UTC with milliseconds.
@@ -73,6 +73,12 @@ pub struct AlertEvidence {
     /// The other nodes whose copies of the event are in the proof.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub copied_by: Vec<String>,
+    /// The ids of the alerts as whose evidence the event matched an item `evidence-of`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub evidence_of: Vec<String>,
+    /// The node that checked such an alert, and whose signature covers this item in place of that of `node`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attested_by: Option<String>,
     /// The host that logged the event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host: Option<String>,
@@ -108,6 +114,13 @@ impl AlertEvidence {
     /// Adds the contributions of `other`, which describes the same log entry. A nested rule repeats a
     /// contribution for each inner rule that lists its detection rule, with or without the counted value.
     fn merge_matches(&mut self, other: &Self, has_additive_weights: bool) {
+        self.evidence_of.extend_from_slice(&other.evidence_of);
+        self.evidence_of.sort();
+        self.evidence_of.dedup();
+        self.attested_by = self
+            .attested_by
+            .take()
+            .or_else(|| other.attested_by.clone());
         let mut matches = [self.list_matches(), other.list_matches()].concat();
         matches.sort_by(|left, right| (&left.rule, &left.value).cmp(&(&right.rule, &right.value)));
         matches.dedup_by(|next, kept| {
@@ -210,7 +223,7 @@ pub struct Alert {
     pub score: f64,
     /// The rule's threshold.
     pub threshold: f64,
-    /// The nodes in `evidence`, sorted.
+    /// The nodes in `evidence`, sorted. The evidence of another alert adds a second source of that alert.
     pub sources: Vec<String>,
     /// The proven events, oldest first. A sample if `evidence_count` is larger.
     pub evidence: Vec<AlertEvidence>,
@@ -296,6 +309,26 @@ impl Alert {
             evidence,
             ..Alert::default()
         }
+    }
+
+    /// Attributes each item of `evidence` that has an element in `links` to the node that acknowledged its
+    /// event. It must precede [`Self::group_evidence`].
+    pub fn resolve_sources(mut self, links: &[Option<AlertLink<'_>>]) -> Self {
+        if links.iter().all(Option::is_none) {
+            return self;
+        }
+        let mut sources = BTreeSet::new();
+        for (item, link) in self.evidence.iter_mut().zip(links) {
+            if let Some(link) = link {
+                item.attested_by = Some(std::mem::replace(&mut item.node, link.node.to_owned()));
+                (item.site, item.late_by_seconds) = (link.site.to_owned(), None);
+                item.evidence_of = vec![link.alert_id.to_owned()];
+                sources.insert(link.other_node.to_owned());
+            }
+            sources.insert(item.node.clone());
+        }
+        self.sources = Vec::from_iter(sources);
+        self
     }
 
     /// Merges the items of `evidence` that describe one event. A second call changes nothing.

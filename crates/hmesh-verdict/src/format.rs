@@ -174,8 +174,11 @@ impl Verdict {
         let get_signer = |proven: &ProvenFact| (proven.origin.node, proven.origin.public_key);
         let is_plausible = body.score.is_finite()
             && body.score >= body.rule.threshold()
-            && (facts.iter())
-                .any(|proven| body.is_finding || get_signer(proven) != get_signer(&facts[0]));
+            && (facts.iter()).any(|proven| {
+                body.is_finding
+                    || body.rule.lists_alert_evidence()
+                    || get_signer(proven) != get_signer(&facts[0])
+            });
         let fits_rule = body.key.rule == body.rule.id() && (is_complete || is_sample);
         if !(is_plausible && (fits_rule || has_rule_summary)) {
             return Err(VerdictError::Unsupported);
@@ -271,7 +274,15 @@ impl CheckedVerdict {
         alert.retroactive = body.is_retroactive.unwrap_or(alert.retroactive);
         let positions = body.proof.iter_event_times().map(|(position, _)| position);
         let delays: BTreeMap<_, _> = positions.zip(&body.delays_seconds).collect();
-        for (item, proven) in alert.evidence.iter_mut().zip(facts) {
+        let links = Vec::from_iter(facts.iter().map(|proven| {
+            let is_linked = body.rule.is_alert_evidence(&proven.fact.contribution);
+            proven
+                .observation
+                .as_ref()
+                .filter(|_| is_linked)?
+                .get_alert_link()
+        }));
+        for (item, proven) in alert.evidence.iter_mut().zip(&facts) {
             if let Some(observation) = &proven.observation {
                 item.describe_observation(&body.rule, observation);
             }
@@ -280,7 +291,7 @@ impl CheckedVerdict {
                 .get(&proven.fact.source.into())
                 .and_then(|delay| **delay);
         }
-        alert.group_evidence()
+        alert.resolve_sources(&links).group_evidence()
     }
 }
 

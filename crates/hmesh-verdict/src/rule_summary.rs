@@ -29,6 +29,7 @@ pub fn summarize_rule(rule: &Rule) -> Correlation {
         group_by_fields: vec![FieldName::from(""); definition.group_by.len()],
         counted_fields: vec![FieldName::from(""); definition.counted_fields.len()],
         nested: None,
+        is_alert_evidence: rule.lists_alert_evidence(),
     };
     let description = definition.description.chars();
     Correlation {

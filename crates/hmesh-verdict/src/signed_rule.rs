@@ -150,7 +150,9 @@ fn fits_version_1(definition: &Correlation) -> bool {
     definition.site_local.is_none()
         && definition.alternatives.is_empty()
         && (definition.rules.iter()).all(|listed| {
-            listed.cap.is_none() && listed.nested.as_deref().is_none_or(fits_version_1)
+            listed.cap.is_none()
+                && !listed.is_alert_evidence
+                && listed.nested.as_deref().is_none_or(fits_version_1)
         })
 }
 

@@ -1,12 +1,13 @@
 //! Turns one log file into the facts that a node would derive from it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
 use hmesh_cluster::Topology;
-use hmesh_correlate::{Extractor, Fact, ObservationOrigin, RuleSet, Source};
+use hmesh_correlate::{Extractor, Fact, Observation, ObservationOrigin, RuleSet, Source};
 use hmesh_event::{Parser, ParserOptions, SourceSettings, TimeZone, UnrecognisedCounts};
 use indicatif::ProgressBar;
 
@@ -58,14 +59,15 @@ impl<'a> NodeLog<'a> {
         Ok(log)
     }
 
-    /// Reads the file, and prints its counts to standard error.
+    /// Reads the file, and prints its counts to standard error. It also returns the observations that an
+    /// alert can make evidence of another rule.
     pub fn read_facts(
         &self,
         rules: &Arc<RuleSet>,
         time_zone: &TimeZone,
         now_ms: i64,
         progress: &ProgressBar,
-    ) -> io::Result<Vec<Fact>> {
+    ) -> io::Result<(Vec<Fact>, BTreeMap<Source, Observation>)> {
         let mut lines = open_lines(self.path, progress)?;
         let mut parser = Parser::new(ParserOptions {
             time_zone: time_zone.clone(),
@@ -78,6 +80,9 @@ impl<'a> NodeLog<'a> {
         extractor.set_site(origin.site_name, origin.is_satellite);
         let (mut event_count, mut rejections) = (0u64, RejectionLog::new(progress));
         let (mut observations, mut facts) = (Vec::new(), Vec::new());
+        let ids = rules.rules().iter().map(|rule| rule.id());
+        let followed_rules = Vec::from_iter(ids.filter(|id| rules.is_followed(*id)));
+        let mut followed = BTreeMap::new();
         let mut unrecognised_counts = UnrecognisedCounts::default();
         while let Some((line_number, line)) = lines.read_previewed_line(&mut parser)? {
             match parser.parse_line(line, now_ms) {
@@ -93,7 +98,13 @@ impl<'a> NodeLog<'a> {
                 Err(error) => rejections.report_line(self.path, line_number, error),
             }
             for observation in observations.drain(..) {
+                let start = facts.len();
                 rules.derive_facts(&observation, &origin, &mut facts);
+                if (facts[start..].iter())
+                    .any(|fact| followed_rules.contains(&fact.contribution.key.rule))
+                {
+                    followed.insert(origin.source, observation);
+                }
                 origin.source.sequence += 1;
             }
         }
@@ -106,6 +117,6 @@ impl<'a> NodeLog<'a> {
                 eprintln!("{}: {unrecognised_counts}", self.path.display());
             }
         });
-        Ok(facts)
+        Ok((facts, followed))
     }
 }

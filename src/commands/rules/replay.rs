@@ -7,8 +7,8 @@ use std::task::Poll;
 
 use anyhow::Context;
 use hmesh_correlate::{
-    Engine, Episode, Fact, FactUse, Finding, MemoryIndex, RuleId, RuleSet, ScopedSearch, Source,
-    Witness,
+    AlertLink, Engine, Episode, Fact, FactUse, Finding, MemoryIndex, Observation,
+    ObservationOrigin, Rule, RuleId, RuleSet, ScopedSearch, Source, Witness,
 };
 use hmesh_proto::{Alert, Timestamp};
 use rayon::prelude::*;
@@ -20,6 +20,8 @@ use crate::commands::alerts::format_json;
 const FACTS_PER_ENGINE: usize = 4096;
 /// An episode that is complete within this time of meeting its condition needs no finding.
 const SECOND_SOURCE_WAIT_MS: i64 = 5000;
+/// The [`Source::log`] of the evidence of alerts. No file has it.
+const EVIDENCE_LOG: u64 = u64::MAX;
 
 /// By event time and episode.
 type Witnesses = BTreeMap<(i64, Episode), Witness>;
@@ -28,6 +30,8 @@ type Witnesses = BTreeMap<(i64, Episode), Witness>;
 pub struct Replay {
     rules: Arc<RuleSet>,
     witnesses: Witnesses,
+    /// The observations that alerts can list, and those that were derived from the evidence of alerts.
+    observations: BTreeMap<Source, Observation>,
     /// If they were requested, the findings.
     findings: Option<Witnesses>,
     /// If it was requested, an entry for each key that met its condition but has no alert.
@@ -39,6 +43,7 @@ impl Replay {
         Self {
             rules,
             witnesses: BTreeMap::new(),
+            observations: BTreeMap::new(),
             findings: None,
             watchlist: has_watchlist.then(Vec::new),
         }
@@ -76,6 +81,80 @@ impl Replay {
             );
         }
         self.witnesses.extend(witnesses);
+    }
+
+    /// Like [`Self::evaluate_facts`] for all facts, and evaluates each rule with `evidence-of` after the rules
+    /// that it follows. `observations` must have the events of those. `get_origin` returns a source's node.
+    pub fn evaluate_hops<'a>(
+        &mut self,
+        mut facts: Vec<Fact>,
+        observations: BTreeMap<Source, Observation>,
+        get_origin: &dyn Fn(&Source) -> (&'a str, ObservationOrigin<'a>),
+    ) {
+        self.observations = observations;
+        let rules = self.rules.clone();
+        let mut pending = Vec::from_iter(rules.rules());
+        while !pending.is_empty() {
+            let names = BTreeSet::from_iter(pending.iter().map(|rule| rule.name()));
+            let ready = Vec::from_iter(pending.extract_if(.., |rule| {
+                let followed = rule.definition().list_followed_rules();
+                !followed.iter().any(|name| names.contains(name))
+            }));
+            let later_ids = Vec::from_iter(pending.iter().map(|rule| rule.id()));
+            let is_later = |fact: &mut Fact| later_ids.contains(&fact.contribution.key.rule);
+            let later_facts = Vec::from_iter(facts.extract_if(.., is_later));
+            self.evaluate_facts(std::mem::replace(&mut facts, later_facts));
+            for rule in ready.iter().filter(|rule| rules.is_followed(rule.id())) {
+                self.derive_alert_evidence(rule, get_origin, &mut facts);
+            }
+        }
+    }
+
+    /// Appends the facts that the evidence of the alerts of `rule` gives to the rules that follow it.
+    fn derive_alert_evidence<'a>(
+        &mut self,
+        rule: &Rule,
+        get_origin: &dyn Fn(&Source) -> (&'a str, ObservationOrigin<'a>),
+        facts: &mut Vec<Fact>,
+    ) {
+        let alerts =
+            (self.witnesses.iter()).filter(|((_, episode), _)| episode.key.rule == rule.id());
+        for ((_, episode), witness) in alerts {
+            let alert_id = hex::encode(episode.get_id());
+            let sources = BTreeSet::from_iter(witness.facts.iter().map(|fact| fact.source));
+            for source in &sources {
+                let (node, mut origin) = get_origin(source);
+                let other_node = (sources.iter())
+                    .filter_map(|other| {
+                        Some(
+                            self.observations
+                                .get(other)?
+                                .list_source_names(get_origin(other).0),
+                        )
+                    })
+                    .flatten()
+                    .find(|name| *name != node);
+                let link = AlertLink {
+                    alert_id: &alert_id,
+                    node,
+                    site: origin.site_name,
+                    is_satellite: origin.is_satellite,
+                    other_node: other_node.unwrap_or(node),
+                };
+                let observation = self.observations.get(source);
+                if let Some(evidence) =
+                    observation.and_then(|one| one.to_alert_evidence(rule, link))
+                {
+                    origin.source = Source {
+                        log: EVIDENCE_LOG,
+                        sequence: self.observations.len() as u64,
+                        ..*source
+                    };
+                    self.rules.derive_facts(&evidence, &origin, facts);
+                    self.observations.insert(origin.source, evidence);
+                }
+            }
+        }
     }
 
     /// Discards the alerts before `start_ms`.
@@ -133,10 +212,17 @@ impl Replay {
                 .rules
                 .get_rule(episode.key.rule)
                 .context("an episode has no rule")?;
+            let mut facts = Vec::from_iter(&witness.facts);
+            // This is the order of `Alert::evidence`.
+            facts.sort_by_key(|fact| fact.contribution.time_ms);
+            let links = Vec::from_iter(
+                (facts.iter()).map(|fact| self.observations.get(&fact.source)?.get_alert_link()),
+            );
+            let alert = Alert::from_witness(rule, &episode.key, witness, get_names);
             let mut object = serde_json::to_value(Alert {
                 detected_at: now,
                 detected_by: detected_by.into(),
-                ..Alert::from_witness(rule, &episode.key, witness, get_names).group_evidence()
+                ..alert.resolve_sources(&links).group_evidence()
             })?;
             object["sequence"] = sequence.into();
             object["received_at"] = now.to_string().into();

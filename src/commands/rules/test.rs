@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use hmesh_cluster::Topology;
-use hmesh_correlate::{Fact, RuleSet, Source};
+use hmesh_correlate::{Fact, Observation, RuleSet, Source};
 use hmesh_event::{DeclaredHost, TimeZone};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -55,17 +55,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .transpose()?;
     let logs = list_logs(&arguments, topology.as_ref())?;
     let now_ms = jiff::Timestamp::now().as_millisecond();
-    let facts = read_logs(&logs, &rules, &arguments.time_zone, now_ms)?;
+    let (facts, observations) = read_logs(&logs, &rules, &arguments.time_zone, now_ms)?;
 
     let mut replay = Replay::new(rules, arguments.watchlist);
     if arguments.findings {
         replay.enable_findings();
     }
-    replay.evaluate_facts(facts);
     let get_names = |source: &Source| {
         let log = &logs[source.node as usize];
         (log.node_name.clone(), log.origin.site_name.to_owned())
     };
+    replay.evaluate_hops(facts, observations, &|source| {
+        let log = &logs[source.node as usize];
+        (&log.node_name, log.origin)
+    });
     let mut objects = replay.build_alerts("rules test", &get_names)?;
     let findings = replay.build_findings("rules test", &get_names)?;
     let (alert_count, finding_count) = (objects.len(), findings.len());
@@ -118,13 +121,13 @@ fn list_logs<'a>(
     Ok(logs)
 }
 
-/// Reads `logs` in parallel, and returns their facts.
+/// Reads `logs` in parallel, and returns their facts, and the observations of followed rules.
 fn read_logs(
     logs: &[NodeLog],
     rules: &Arc<RuleSet>,
     time_zone: &TimeZone,
     now_ms: i64,
-) -> anyhow::Result<Vec<Fact>> {
+) -> anyhow::Result<(Vec<Fact>, BTreeMap<Source, Observation>)> {
     let metadata = logs.iter().flat_map(|log| log.path.metadata());
     let progress = ProgressBar::new(metadata.map(|file| file.len()).sum());
     let results = logs.par_iter().map(|log| {
@@ -133,5 +136,9 @@ fn read_logs(
     });
     let results: anyhow::Result<Vec<_>> = results.collect();
     progress.finish_and_clear();
-    Ok(Vec::from_iter(results?.into_iter().flatten()))
+    let (facts, observations): (Vec<_>, Vec<_>) = results?.into_iter().unzip();
+    Ok((
+        facts.into_iter().flatten().collect(),
+        observations.into_iter().flatten().collect(),
+    ))
 }

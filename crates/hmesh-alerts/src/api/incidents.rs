@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::{ApiError, ApiState, check_length, compute_deadline, parse_level, resolve_limit};
 use crate::incident::Incident;
 use crate::store::search::{self, IncidentFilter};
-use crate::store::{annotations, incidents, quarantine, read_clock};
+use crate::store::{annotations, chains, incidents, quarantine, read_clock};
 
 const DEFAULT_LIMIT: u32 = 50;
 /// Fits the longest domain name.
@@ -125,6 +125,7 @@ pub async fn get_incident(
         let mutes = annotations::list_entity_mutes(connection, &incident.entity)?;
         Ok(Ok(Json(json!({
             "alerts": alerts,
+            "chain": chains::list_chain(connection, incident.id)?,
             "has_older_alerts": has_older_alerts,
             "history": annotations::list_history(connection, incident.id)?,
             "mutes": annotations::select_active_mutes(mutes, read_clock()),

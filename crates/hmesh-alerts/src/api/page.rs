@@ -34,6 +34,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("/assets/incidents.css", CSS),
     embed_file!("/assets/api.js", JAVASCRIPT),
     embed_file!("/assets/blocks.js", JAVASCRIPT),
+    embed_file!("/assets/chain.js", JAVASCRIPT),
     embed_file!("/assets/detail.js", JAVASCRIPT),
     embed_file!("/assets/dom.js", JAVASCRIPT),
     embed_file!("/assets/entity.js", JAVASCRIPT),

@@ -117,6 +117,7 @@ pub fn update_incident(
 pub fn delete_incident(connection: &Connection, incident: &Incident) -> Result<()> {
     listings::insert_tombstones(connection, incident.id)?;
     for sql in [
+        "DELETE FROM alert_links WHERE sequence IN (SELECT sequence FROM alerts WHERE incident = ?)",
         "DELETE FROM alerts WHERE incident = ?",
         "DELETE FROM annotations WHERE incident = ? AND muted_entity IS NULL",
     ] {

@@ -22,6 +22,7 @@ pub(crate) mod alerts;
 pub(crate) mod annotation_signers;
 pub(crate) mod annotation_updates;
 pub(crate) mod annotations;
+pub(crate) mod chains;
 mod checkpoint;
 mod closed_alerts;
 pub(crate) mod columns;

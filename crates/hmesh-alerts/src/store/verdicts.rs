@@ -6,6 +6,7 @@ use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::alerts::{AlertRow, ProofLocation, find_alert};
 use super::annotations::{list_entity_mutes, load_source_marks};
+use super::chains::insert_links;
 use super::columns::{Document, Postcard, get_document};
 use super::deliveries::find_attempted_alert;
 use super::incident_updates::{choose_incident_id, merge_incident, update_incident};
@@ -185,6 +186,7 @@ fn store_alert(
         "UPDATE alerts SET unverified_position = NULL, document = ?, proof = ? WHERE sequence = ?",
         params![Document(&stored), proof.encode()?, sequence],
     )?;
+    insert_links(transaction, sequence, alert)?;
     requeue::requeue_alert(transaction, sequence)?;
     merge_changed_alert(transaction, &stored)?;
     if !alert.retroactive && existing.is_some_and(|existing| existing.alert.retroactive) {
@@ -277,6 +279,7 @@ pub fn insert_alert(transaction: &Connection, row: &AlertRow) -> Result<bool> {
     if row_count == 0 {
         return Ok(false);
     }
+    insert_links(transaction, *sequence, alert)?;
     listings::insert_listing(transaction, *sequence, &alert.id)?;
     transaction
         .prepare_cached("UPDATE metadata SET last_sequence = max(last_sequence, ?), is_refilled = is_refilled OR ? < created_ms")?

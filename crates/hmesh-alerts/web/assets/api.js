@@ -5,7 +5,9 @@
  * @typedef {{rule: string, weight: number, value?: string}} Match
  * @typedef {{node: string, site: string, rule: string, time: string, weight: number,
  *   matches?: Match[], copied_by?: string[], value?: string, host?: string, fields?: Record<string, string>,
- *   verified: boolean, late_by_seconds?: number}} Evidence
+ *   verified: boolean, late_by_seconds?: number, evidence_of?: string[], attested_by?: string}} Evidence
+ * @typedef {{stable_id: string, entity: Record<string, string>, title: string, level: string,
+ *   state: IncidentState, first_event_time: string, follows: string[]}} ChainItem
  * @typedef {{sequence: number, id: string, rule: string, title: string, level: string,
  *   tags: string[], correlation_type: string, half_life_ms: number | null, window: TimeWindow,
  *   event_time: string, detected_at: string, received_at: string, detected_by: string,
@@ -48,7 +50,7 @@
  * @typedef {{revision: number, incidents: Incident[], quarantined_count: number,
  *   counts: Partial<Record<string, Record<string, number>>>}} IncidentList
  * @typedef {{incident: Incident, alerts: Alert[], history: Annotation[],
- *   has_older_alerts: boolean, mutes: Required<Annotation>[]}} IncidentDetail
+ *   has_older_alerts: boolean, chain: ChainItem[], mutes: Required<Annotation>[]}} IncidentDetail
  * @typedef {{status: "found" | "altered" | "not_kept" | "unreachable", line?: string,
  *   truncated?: boolean, verified?: boolean}} LogLine
  * @typedef {{site: string, uplink: string, connected: boolean, last_heard_at: string | null,

@@ -2,6 +2,7 @@
 
 /** @import { Alert, Incident, IncidentDetail, LogLine, Timeline, Users } from "./api.js" */
 import { fetchEntityBlocks, renderEntityBlocks } from "./blocks.js";
+import { renderChain } from "./chain.js";
 import { describeError, downloadProof, fetchJson, sendRequest } from "./api.js";
 import {
   createBadge,
@@ -146,6 +147,7 @@ export class DetailPane {
         ...(detail ? this.#renderHeader(detail) : []),
         error,
       ),
+      !!detail?.chain.length && renderChain(detail),
       !!detail && renderActivity(detail.incident, this.#timeline),
       !!detail && detail.incident.alert_count > 1 && this.#renderEpisodes(detail),
       ...(alert ? this.#renderAlert(alert) : []),

@@ -141,6 +141,15 @@ export function renderEvidence(alert, logLines, fetchButton) {
         .map((rule) => titles.get(rule) ?? rule)
         .join(", "),
   };
+  if (alert.evidence.some((item) => item.evidence_of))
+    columns["Counted as"] = ({ evidence_of: ids, attested_by: attester }) =>
+      ids
+        ? createElement(
+            "a",
+            { href: `#incidents/${encodeURIComponent(ids[0])}`, title: `Attested by ${attester}` },
+            "evidence of an alert",
+          )
+        : "–";
   if (alert.half_life_ms) {
     const eventMs = Date.parse(alert.event_time);
     columns.Weight = (item) => formatNumber(item.weight);

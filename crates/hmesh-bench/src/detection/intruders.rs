@@ -14,9 +14,9 @@ use crate::detection::single_host::{
 use crate::detection::sweeps::{add_sweep_seen_by_ids, add_sweep_without_verdicts};
 use crate::detection::web_attacks::{add_web_attack, add_web_attack_on_one_server};
 
-const INSTANCES_PER_CLASS: usize = 5;
+pub const INSTANCES_PER_CLASS: usize = 5;
 /// An intruder's last steps follow its main activity within this time.
-const FOLLOW_UP_S: i64 = HOUR_S;
+pub const FOLLOW_UP_S: i64 = HOUR_S;
 
 /// The entity values that identify an intruder, and the site to which they belong.
 pub type Identity = (Vec<String>, Option<Site>);

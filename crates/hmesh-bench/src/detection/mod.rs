@@ -6,6 +6,7 @@
 mod dataset;
 mod dns_tunnels;
 mod fleet;
+mod hops;
 mod internal_noise;
 mod internet_noise;
 mod intruders;
@@ -29,5 +30,6 @@ pub fn generate_dataset(seed: u64, day_count: u32) -> Dataset {
     sweeps::add_sensor_noise(&mut dataset);
     intruders::add_intruders(&mut dataset, &intruders::SINGLE_HOST_CLASSES);
     single_host::add_administration_noise(&mut dataset);
+    hops::add_hopping_intruders(&mut dataset);
     dataset
 }

@@ -6,6 +6,7 @@ use std::fmt;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::detection::hops::EARLIER_HOP_CLASS;
 use crate::detection::{Dataset, Label};
 
 const SITE_FIELD: &str = "hmesh.site";
@@ -120,7 +121,9 @@ impl Report {
                     }
                     None => cause = cause.or(Some(label.class)),
                 }
-                if detection.is_during_attack(label) && !detection.watchlist {
+                if label.class == EARLIER_HOP_CLASS {
+                    continue;
+                } else if detection.is_during_attack(label) && !detection.watchlist {
                     found_indexes.insert(*index);
                     alerted_indexes.extend((!detection.finding).then_some(*index));
                 } else if detection.is_during_attack(label) && detection.level != "medium" {
@@ -150,7 +153,9 @@ impl Report {
             .filter(|detection| !detection.watchlist)
         {
             let mut intruders = list_labels(alert);
-            intruders.retain(|(_, label)| alert.is_during_attack(label));
+            intruders.retain(|(_, label)| {
+                alert.is_during_attack(label) && label.class != EARLIER_HOP_CLASS
+            });
             let counts = (report.low_level_alerts_by_rule.entry(alert.rule.clone())).or_default();
             counts.alert_count += 1;
             counts.intruder_alert_count += usize::from(!intruders.is_empty());
@@ -160,12 +165,9 @@ impl Report {
                     .any(|(index, _)| !found_indexes.contains(index)),
             );
         }
-        for (index, label) in dataset
-            .labels
-            .iter()
-            .enumerate()
-            .filter(|(_, label)| label.attack_period_s.is_some())
-        {
+        for (index, label) in dataset.labels.iter().enumerate().filter(|(_, label)| {
+            label.attack_period_s.is_some() && label.class != EARLIER_HOP_CLASS
+        }) {
             let recall = report.recall_by_class.entry(label.class).or_default();
             recall.intruder_count += 1;
             if found_indexes.contains(&index) {

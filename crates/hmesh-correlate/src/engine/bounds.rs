@@ -135,7 +135,8 @@ impl Bounds {
         let after_ms = time_ms - self.rule.horizon_ms();
         let mut totals = sum_cells(layout, record.get_rule_cells(slot), slice);
         let mut newest_ms = record.activity.newest_ms;
-        let mut may_have_two_sources = record.activity.other_log_ms > after_ms;
+        let mut may_have_two_sources =
+            record.activity.other_log_ms > after_ms || self.rule.lists_alert_evidence();
         if overflow.newest_ms > after_ms && !record.unevicted_slots.contains(slot) {
             let is_evicted = self.visit_evicted_steps(entity_hash, slice, |index, step_count| {
                 let channel = &layout.channels[index];

@@ -137,7 +137,7 @@ impl Sweep {
         // Once two nodes have facts, a new host on either can be the second source.
         let sole_source = (self.nodes)
             .find_sole_id(window.start - plan.root().horizon_ms)
-            .filter(|_| self.has_finding || !has_findings);
+            .filter(|_| (self.has_finding || !has_findings) && !plan.lists_alert_evidence);
         (self.profile).compute_shortfall(plan, self.evaluator.get_held_stages(), sole_source)
     }
 }

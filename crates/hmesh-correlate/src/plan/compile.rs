@@ -8,6 +8,7 @@ use hmesh_rules::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Edge, Field, Input, Leaf, Plan, Stage, Token, add_rounding_margin};
+use crate::alert_evidence::hash_followed_name;
 use crate::decay::HalfLife;
 use crate::decimal::Decimal;
 use crate::encoding::serialize_value;
@@ -84,6 +85,7 @@ impl Plan {
                 }
             }
         }
+        plan.lists_alert_evidence = plan.leaves.iter().any(|leaf| leaf.is_alert_evidence);
         plan.pairs_events = (plan.stages.iter()).any(|stage| stage.kind == Kind::TemporalOrdered);
         let is_sum = |edge: &Edge| plan.stages[edge.stage].kind == Kind::ValueSum;
         plan.fixed_significances = (plan.leaves.iter())
@@ -299,8 +301,13 @@ impl Leaf {
                 hash = hash_semantics(nested, hash);
             } else {
                 leaf.detection_name = listed.name.clone();
-                leaf.detection_id = crate::hash_name(&listed.original_name);
-                leaf.id = xxh3_64_with_seed(listed.original_name.as_bytes(), hash) as u32;
+                leaf.is_alert_evidence = listed.is_alert_evidence;
+                let (detection_id, seed) = match listed.is_alert_evidence {
+                    true => (hash_followed_name(&listed.original_name), !hash),
+                    false => (crate::hash_name(&listed.original_name), hash),
+                };
+                leaf.detection_id = detection_id;
+                leaf.id = xxh3_64_with_seed(listed.original_name.as_bytes(), seed) as u32;
             }
             leaf.path.push(Edge {
                 stage,

@@ -75,6 +75,8 @@ pub(crate) struct Leaf {
     pub detection_name: String,
     /// The element of [`crate::Observation::detections`].
     pub detection_id: u32,
+    /// Whether it is an item `evidence-of`, each of whose events has two sources by itself.
+    pub is_alert_evidence: bool,
     /// How each stage from the root down lists this leaf.
     pub path: Vec<Edge>,
     /// The distinct event fields that the leaf needs. `entity` and `tokens` index into it.
@@ -140,6 +142,8 @@ pub(crate) struct Plan {
     /// Whether [`crate::pairing`] finds the copies that release 0.1 acknowledged. That is so if a stage
     /// is ordered, except in the verdicts of releases up to 0.3.1.
     pub pairs_events: bool,
+    /// Whether any leaf has [`Leaf::is_alert_evidence`].
+    pub lists_alert_evidence: bool,
     /// The condition alone makes an episode, as for a finding.
     pub ignores_sources: bool,
 }

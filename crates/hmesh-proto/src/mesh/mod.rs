@@ -22,6 +22,7 @@ use crate::config::MeshConfig;
 use crate::context::{Context, ReportQueue};
 use crate::control::Control;
 use crate::control::annotations::reconcile_annotations;
+use crate::detect::alert_evidence::EvidenceRepair;
 use crate::detect::decider::{Decider, Tier, get_engine};
 use crate::detect::proof_server::ProofServer;
 use crate::detect::replicas::Replicas;
@@ -95,6 +96,7 @@ pub struct Mesh {
     pub(crate) ring: RingOwner,
     pub(crate) notifier: Notifier,
     pub(crate) proof_server: ProofServer,
+    pub(crate) evidence_repair: EvidenceRepair,
     pub(crate) decider: Decider,
     pub(crate) reporter: Reporter,
     pub(crate) retention: Retention,
@@ -153,6 +155,7 @@ impl Mesh {
             notifier: Notifier::default(),
             proof_server: ProofServer::default(),
             congestion: Congestion::default(),
+            evidence_repair: EvidenceRepair::default(),
             decider: Decider::default(),
             reporter: Reporter::default(),
             lookups: Lookups::default(),
@@ -424,6 +427,8 @@ impl Mesh {
                 .reconcile_tree(&mut self.context, &self.replicas, &mut self.replicator);
             self.context.membership.refresh_view();
             (self.lag_monitor).reconcile_lag(&mut self.context, &self.replicator);
+            (self.evidence_repair).reconcile_evidence(&mut self.context, &mut self.replicas);
+            self.route_signals();
         }
         self.control.reconcile_control(
             &mut self.context,

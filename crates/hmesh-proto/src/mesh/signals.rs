@@ -68,6 +68,7 @@ impl Mesh {
 
     fn handle_new_rules(&mut self) {
         self.origin.restart_thinning(&mut self.context);
+        self.evidence_repair.restart_comparison();
         self.copy_finder.handle_new_rules(&self.context);
         let rules = self.context.rules.clone();
         self.replicas.handle_new_rules(&mut self.context);
@@ -89,6 +90,7 @@ impl Mesh {
             .handle_revocation(&mut self.context, voids_history || !revoked.is_empty());
         self.decider.forget_proven_copies();
         self.decider.findings.forget_decisions();
+        self.evidence_repair.restart_comparison();
         self.replicas.exclude_revoked_evidence(&self.context);
         self.feed_server.handle_revocation();
         // Listed alerts are reported again, to mark those of a revoked decider or source.
@@ -253,6 +255,7 @@ impl Mesh {
         priority: Priority,
     ) {
         let site = position.log.site;
+        self.evidence_repair.add_verdict(&self.context, position);
         if let Some(episode) = self
             .replicas
             .list_verdict(position, entry)

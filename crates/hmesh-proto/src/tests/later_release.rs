@@ -45,7 +45,7 @@ fn an_entry_of_a_later_kind_is_relayed_and_stored_but_not_counted() {
     let encode_event =
         |id| encode_observation(&build_observation(&build_contributions(&key, [id])[0]));
     let mut later_entry = encode_event(0);
-    later_entry[KIND_OFFSET] += 1;
+    later_entry[KIND_OFFSET] += 2;
     later_entry.extend(b"a new field");
     let later = append_entry(&mut fleet, Stream::Evidence, later_entry.clone());
     append_entry(&mut fleet, Stream::Evidence, encode_event(1));

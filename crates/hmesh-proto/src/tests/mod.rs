@@ -2,6 +2,7 @@
 //!
 //! A test of misbehaviour also shows that its honest variant raises the alert.
 
+mod alert_evidence;
 mod archives;
 mod arrivals;
 mod backlog_wait;

@@ -154,6 +154,28 @@ detection:
     user.name|expand: ['%stock_accounts%', '%guessed_accounts%']
   condition: selection
 ---
+title: Login from the internet to a person's account, without a key
+name: external_account_login
+level: informational
+tags: [attack.initial-access, attack.t1078]
+detection:
+  selection:
+    event.outcome: success
+    sshd.method|neq: publickey
+    user.name|expand|neq: ['%stock_accounts%', '%guessed_accounts%']
+  condition: selection
+---
+title: Login from an inside host to a person's account
+name: inside_account_login
+level: informational
+tags: [attack.lateral-movement, attack.t1021, attack.t1078]
+detection:
+  selection:
+    event.outcome: success
+    source.ip|cidr|expand: ['%site_networks%', '%shore_networks%']
+    user.name|expand|neq: ['%stock_accounts%', '%guessed_accounts%']
+  condition: selection
+---
 title: Failed sudo or su
 name: privilege_failure
 level: informational
@@ -191,6 +213,8 @@ filter:
     - windows_login_success
     - external_login_success
     - external_password_login
+    - external_account_login
+    - inside_account_login
     - interactive_login
   other_category:
     event.category|neq: authentication
@@ -215,7 +239,7 @@ title: Only internet addresses
 name: external_sources
 filter:
   rules: [external_named_failure, external_account_failure, external_personal_failure, external_common_failure,
-    external_login_success, external_password_login]
+    external_login_success, external_password_login, external_account_login]
   inside:
     - source.ip|cidr|expand: ['%site_networks%', '%shore_networks%']
     - source.ip: null

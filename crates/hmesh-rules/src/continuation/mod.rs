@@ -363,6 +363,7 @@ fn encode_correlation<'a>(correlation: &'a Correlation, rename: Rename<'a, '_>) 
     for rule in &correlation.rules {
         let nested = match &rule.nested {
             Some(nested) => encode_correlation(nested, rename)?,
+            None if rule.is_alert_evidence => "evidence-of".to_owned(),
             None => String::new(),
         };
         // The value of `hmesh.rule` is the rule's name, which `rename` supplies.

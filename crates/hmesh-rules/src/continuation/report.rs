@@ -99,7 +99,7 @@ impl ChangeReport {
         for rule in &correlation.rules {
             let old_rule = pairing.get_predecessor(&rule.name);
             continued_names.extend(old_rule.map(|old_rule| &old_rule.original_name));
-            if rule.nested.is_some() {
+            if rule.nested.is_some() || rule.is_alert_evidence {
                 continue;
             }
             let mut add_warning = |verb: &str, reason: String| {
@@ -126,9 +126,12 @@ impl ChangeReport {
                 continue;
             }
             for field in iter_fields(rule) {
+                let is_recorded = recorded_fields.contains(&(&old_rule.name, field))
+                    || field.name == crate::ACCOUNT_FIELD
+                        && recorded_fields.contains(&(&old_rule.name, &"user.name".into()));
                 if !field.is_constant()
                     && !ORIGIN_FIELDS.contains(&field.name.as_str())
-                    && !recorded_fields.contains(&(&old_rule.name, field))
+                    && !is_recorded
                 {
                     add_warning(
                         "cannot count",

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::document::{Catalog, Document, DocumentKind, MAX_NAME_BYTES};
+use super::evidence_of::{EVIDENCE_KEY, check_followed_rules, resolve_followed_rule};
 use super::selector::{
     check_level, get_level, is_selector, iter_selectors, list_tactics, select_rules,
 };
@@ -10,9 +11,9 @@ use super::temporal::parse_alternatives;
 use super::yaml::{Node, Value};
 use crate::error::LineError;
 use crate::{
-    Condition, Correlation, CorrelationKind, FieldName, ListedRule, MAX_GROUP_BY_FIELDS,
-    MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS, RULE_FIELD, RuleError, SiteLocal,
-    TACTIC_FIELD,
+    ACCOUNT_FIELD, Condition, Correlation, CorrelationKind, FieldName, ListedRule,
+    MAX_GROUP_BY_FIELDS, MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS, RULE_FIELD,
+    RuleError, SiteLocal, TACTIC_FIELD,
 };
 
 const KEYS: [&str; 13] = [
@@ -46,7 +47,7 @@ pub(crate) fn load_correlations(
     }
     let mut is_generated = BTreeMap::<usize, bool>::new();
     for definition in definitions.values() {
-        for &index in &definition.listed_indexes {
+        for index in definition.iter_direct_indexes() {
             *is_generated.entry(index).or_default() |= definition.generates;
         }
     }
@@ -61,6 +62,7 @@ pub(crate) fn load_correlations(
             Err(reason) => errors.push(catalog.documents[index].build_error(reason)),
         }
     }
+    check_followed_rules(catalog, &correlations, errors);
     correlations
 }
 
@@ -72,6 +74,14 @@ struct Definition {
     generates: bool,
 }
 
+impl Definition {
+    /// Iterates over `listed_indexes`, without those of the items `evidence-of`.
+    fn iter_direct_indexes(&self) -> impl Iterator<Item = usize> {
+        (self.correlation.rules.iter().zip(&self.listed_indexes))
+            .filter_map(|(rule, index)| (!rule.is_alert_evidence).then_some(*index))
+    }
+}
+
 /// Gives the `site-local` of a correlation to all that it lists or is listed by, and checks it.
 fn share_site_local(
     catalog: &Catalog,
@@ -80,7 +90,7 @@ fn share_site_local(
 ) {
     let mut neighbours = BTreeMap::<usize, Vec<usize>>::new();
     for (&outer, definition) in &*definitions {
-        for &inner in &definition.listed_indexes {
+        for inner in definition.iter_direct_indexes() {
             if definitions.contains_key(&inner) {
                 neighbours.entry(outer).or_default().push(inner);
                 neighbours.entry(inner).or_default().push(outer);
@@ -146,7 +156,7 @@ fn inline_nested(
     let ancestors = [ancestors, &[index]].concat();
     let mut correlation = correlation.clone();
     for (rule, listed_index) in correlation.rules.iter_mut().zip(listed_indexes) {
-        if definitions.contains_key(listed_index) {
+        if definitions.contains_key(listed_index) && !rule.is_alert_evidence {
             rule.nested = Some(Box::new(inline_nested(
                 definitions,
                 *listed_index,
@@ -183,12 +193,25 @@ fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition
         .transpose()?;
 
     let (mut listed_indexes, mut selected_indexes) = (Vec::new(), BTreeSet::new());
+    // For each rule that is listed by name, whether its item is `evidence-of`.
+    let mut is_followed = BTreeMap::new();
     for node in section.get_list("rules") {
         if is_selector(node) {
             let indexes = select_rules(catalog, node)?.into_iter();
             listed_indexes.extend(indexes.filter(|index| selected_indexes.insert(*index)));
         } else {
-            listed_indexes.push(catalog.resolve_reference(node.as_text("rules")?, node)?);
+            let followed = resolve_followed_rule(catalog, node)?;
+            let index = match followed {
+                Some(index) => index,
+                None => catalog.resolve_reference(node.as_text("rules")?, node)?,
+            };
+            if *is_followed.entry(index).or_insert(followed.is_some()) != followed.is_some() {
+                let name = catalog.documents[index].name;
+                return Err(node.build_error(format!(
+                    "`rules` lists `{name}` both as a nested correlation and in `evidence-of`"
+                )));
+            }
+            listed_indexes.push(index);
         }
     }
     if section.get_list("rules").is_empty()
@@ -237,7 +260,13 @@ fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition
         condition,
         is_alerting: true,
     };
-    correlation.rules = parse_listed_rules(catalog, section, &correlation, &listed_indexes)?;
+    correlation.rules = parse_listed_rules(
+        catalog,
+        section,
+        &correlation,
+        &listed_indexes,
+        &is_followed,
+    )?;
     for (rule, index) in correlation.rules.iter_mut().zip(&listed_indexes) {
         let title = catalog.documents[*index]
             .root
@@ -327,6 +356,14 @@ pub(crate) fn find_recent_feature(
     (iter_selectors(section)
         .next()
         .map(|node| node.build_error("a selector")))
+    .or_else(|| {
+        let mut items = section.get_list("rules").iter();
+        Some(
+            items
+                .find_map(|item| item.get(EVIDENCE_KEY))?
+                .build_error("`evidence-of`"),
+        )
+    })
     .or_else(|| Some(section.get("level-weights")?.build_error("`level-weights`")))
     .or_else(|| {
         Some(
@@ -336,7 +373,7 @@ pub(crate) fn find_recent_feature(
         )
     })
     .or_else(|| {
-        let field = fields.find(|field| field.is_constant())?;
+        let field = fields.find(|field| field.is_constant() || field.name == ACCOUNT_FIELD)?;
         Some(section.build_error(format!("`{}`", field.name)))
     })
 }
@@ -495,6 +532,7 @@ fn parse_listed_rules(
     section: &Node,
     correlation: &Correlation,
     listed_indexes: &[usize],
+    is_followed: &BTreeMap<usize, bool>,
 ) -> Result<Vec<ListedRule>, LineError> {
     let listed_set: BTreeSet<_> = listed_indexes.iter().collect();
     let resolve_listed =
@@ -543,11 +581,12 @@ fn parse_listed_rules(
 
     let parse_listed_rule = |&index: &usize| {
         let listed = &catalog.documents[index];
+        let is_alert_evidence = is_followed.get(&index) == Some(&true);
         let resolve_alias = |name: &String| {
             resolve_field(
                 catalog,
                 section,
-                listed,
+                (listed, is_alert_evidence),
                 aliases
                     .get(&(name.as_str(), index))
                     .copied()
@@ -587,6 +626,7 @@ fn parse_listed_rules(
                 .map(resolve_alias)
                 .collect::<Result<_, _>>()?,
             nested: None,
+            is_alert_evidence,
         })
     };
     listed_indexes.iter().map(parse_listed_rule).collect()
@@ -596,11 +636,19 @@ fn parse_listed_rules(
 fn resolve_field(
     catalog: &Catalog,
     section: &Node,
-    listed: &Document,
+    (listed, is_alert_evidence): (&Document, bool),
     name: &str,
 ) -> Result<FieldName, LineError> {
-    if listed.kind == DocumentKind::Detection {
+    if listed.kind == DocumentKind::Detection || is_alert_evidence {
         let constants = match (name, &listed.route) {
+            (ACCOUNT_FIELD, _) => {
+                let user =
+                    resolve_field(catalog, section, (listed, is_alert_evidence), "user.name")?;
+                return Ok(FieldName {
+                    fallbacks: user.candidates().map(str::to_owned).collect(),
+                    ..name.into()
+                });
+            }
             (RULE_FIELD, _) => vec![catalog.lineage.get_original_name(listed.name).to_owned()],
             (TACTIC_FIELD, _) => list_tactics(listed),
             (_, Some(route)) => return Ok(route.map_entity_field(name)),

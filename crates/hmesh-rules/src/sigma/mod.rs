@@ -4,6 +4,7 @@ mod condition;
 pub(crate) mod correlation;
 pub(crate) mod detection;
 pub(crate) mod document;
+mod evidence_of;
 pub(crate) mod filter;
 pub(crate) mod lists;
 pub(crate) mod modifiers;

@@ -4,6 +4,7 @@
 use glob::{MatchOptions, Pattern};
 
 use super::document::{Catalog, Document, DocumentKind};
+use super::evidence_of::EVIDENCE_KEY;
 use super::yaml::{Node, Value};
 use crate::error::LineError;
 
@@ -16,7 +17,7 @@ const TACTICS: &str = "reconnaissance resource-development initial-access execut
     inhibit-response-function impair-process-control";
 
 pub(super) fn is_selector(node: &Node) -> bool {
-    matches!(node.value, Value::Mapping(_))
+    matches!(node.value, Value::Mapping(_)) && node.get(EVIDENCE_KEY).is_none()
 }
 
 /// Returns the `level` of a rule in lower case.

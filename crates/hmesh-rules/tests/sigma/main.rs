@@ -5,6 +5,7 @@ mod corpus;
 mod correlations;
 mod detections;
 mod differential;
+mod evidence_of;
 mod lists;
 mod loading;
 mod parsers;

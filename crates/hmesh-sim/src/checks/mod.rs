@@ -8,6 +8,7 @@ mod durable;
 mod exactly_once;
 mod expiry;
 mod findings;
+mod followers;
 mod latency;
 mod no_centre;
 mod no_false_alert;
@@ -50,6 +51,8 @@ pub struct Report {
     pub episode_count: usize,
     /// The number of findings that it lists.
     pub finding_count: usize,
+    /// The number of alerts of rules with `evidence-of` that it lists.
+    pub follower_count: usize,
     /// The time at which the console first listed the last of them.
     pub last_episode_ms: i64,
     /// The latencies of the episodes to which P2 applies.
@@ -163,14 +166,22 @@ fn iter_copies(submission: &Submission, is_required: bool) -> impl Iterator<Item
 
 /// Returns the oracle of what `nodes` were sent, in which only the copies that survive the run must count.
 fn build_surviving_oracle(run: &Run, nodes: Range<HostIndex>) -> Oracle<Entity> {
+    build_oracle(run.topology, iter_surviving_copies(run, nodes))
+}
+
+/// Yields the copies of [`build_surviving_oracle`].
+fn iter_surviving_copies<'a>(
+    run: &'a Run,
+    nodes: Range<HostIndex>,
+) -> impl Iterator<Item = EventCopy<'a>> {
     // A void copy cannot make its node the single source either.
     let voided_hosts = authentic::list_voided_hosts(run);
     let submissions = (run.history.submissions.iter().enumerate())
-        .filter(|(_, submission)| nodes.contains(&submission.host))
-        .filter(|(_, submission)| {
+        .filter(move |(_, submission)| nodes.contains(&submission.host))
+        .filter(move |(_, submission)| {
             submission.key_index > 0 || !voided_hosts.contains(&submission.host)
         });
-    let copies = submissions.flat_map(|(submission_index, submission)| {
+    submissions.flat_map(move |(submission_index, submission)| {
         // What a flooded node withholds is on its own disk alone.
         let is_origin_lost =
             run.history
@@ -190,8 +201,7 @@ fn build_surviving_oracle(run: &Run, nodes: Range<HostIndex>) -> Oracle<Entity> 
                 }
                 copy
             })
-    });
-    build_oracle(run.topology, copies)
+    })
 }
 
 fn count_events(history: &History) -> BTreeMap<EventKey, BTreeMap<usize, usize>> {
@@ -251,6 +261,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         ("P7", authentic::find_violations(&run)),
         ("P8", no_centre::find_violations(&run)),
         ("the rules for blocks", blocks::find_violations(&run)),
+        ("evidence-of", followers::find_violations(&run)),
         ("findings", findings::find_violations(&run)),
         ("the rules for packs", rule_changes::find_violations(&run)),
     ];
@@ -268,6 +279,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
             .max()
             .unwrap_or(0),
         violations: violations.collect(),
+        follower_count: history.console_follower_alerts.len(),
         finding_count: history.console_findings.len(),
         episode_count: run.console_episodes.len(),
         latencies: run.latencies,

@@ -69,6 +69,17 @@ fn the_loss_of_a_key_s_owners_breaks_no_promise() {
 }
 
 #[test]
+fn rules_with_evidence_of_keep_every_promise_under_random_faults() {
+    let reports = (0..8).into_par_iter().map(|seed| {
+        run_without_violations(&Scenario {
+            has_followers: true,
+            ..generate_random(seed, &list_default_features())
+        })
+    });
+    assert!(reports.map(|report| report.follower_count).sum::<usize>() > 20);
+}
+
+#[test]
 fn random_faults_break_no_promise() {
     let reports = (0..60)
         .into_par_iter()

@@ -11,6 +11,7 @@ use super::candidate::{CandidateKey, Decider, Tier};
 use super::prover::Proving;
 use super::rule_changes::select_signed_flag;
 use crate::context::Context;
+use crate::detect::alert_evidence::log_decided_evidence;
 use crate::detect::replicas::Replicas;
 use crate::encoding::encode;
 use crate::fleet::ring::RingOwner;
@@ -107,6 +108,7 @@ impl Decider {
         key @ (tier, episode): &CandidateKey,
         mut proving: Proving,
     ) {
+        log_decided_evidence(context, (&proving.rule, episode), &proving.proof);
         let body = self.build_verdict(context, replicas, key, &mut proving);
         let Proving { rule, witness, .. } = proving;
         let sites = body.sites.clone();
@@ -116,6 +118,7 @@ impl Decider {
         let is_cross_site = sites.len() > 1;
         let is_notified = |site: &SiteId| {
             context.directory.is_vessel(*site)
+                || !context.is_own_site(*site) && context.rules.is_followed(rule.id())
                 || may_have_finding(context, (&rule, episode), &witness, *site)
         };
         for site in Vec::from_iter(

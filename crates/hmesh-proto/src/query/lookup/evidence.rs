@@ -225,6 +225,10 @@ impl EvidenceJob {
         let Some(rule) = context.rules.get_rule(contribution.key.rule) else {
             return;
         };
+        // It counts for the score. The event is listed by the site that acknowledged it.
+        if rule.is_alert_evidence(contribution) {
+            return self.evidence.facts.extend((!is_page).then_some(fact));
+        }
         let (detection_rule, _) = rule.describe_contribution(contribution);
         let fingerprint = self.fingerprints.entry(position).or_insert_with(|| {
             let entry = (rule.has_amounts()).then(|| context.logs.read_entry(position));

@@ -160,7 +160,9 @@ impl ScanJob {
                 break;
             };
             for (position, entry) in context.logs.read_entries(chunk, offsets) {
-                if let Some(observation) = decode_observation(&entry) {
+                if let Some(observation) = decode_observation(&entry)
+                    && observation.get_alert_link().is_none()
+                {
                     self.add_observation(&context.rules, position, observation);
                 }
             }

@@ -37,3 +37,24 @@ fn a_stored_block_and_unblock_keep_their_values() {
         [("198.51.100.0/24", "scanner", "port")]
     );
 }
+
+#[test]
+fn the_stored_evidence_of_an_alert_keeps_its_form_and_its_link() {
+    let proof = include_bytes!("evidence_of.proof");
+    let body = Verdict::decode(proof).unwrap().body;
+    let mut entries = body.proof.iter_entries().map(|(_, entry)| entry);
+    let entry = entries.find(|entry| entry[20] == 130).unwrap();
+    let observation = hmesh_log::decode_observation(entry).unwrap();
+    assert_eq!(hmesh_log::encode_observation(&observation), entry);
+    let alert = verify_proof(Trust::new(AUTHORITY.trust_root().clone()), proof, None).unwrap();
+    assert_eq!(
+        (&*alert.id, alert.unverified_reason),
+        ("ebd523c7bbc8fff819560342404d3544", None)
+    );
+    let item = &alert.evidence[0];
+    assert_eq!(item.evidence_of, ["0b09e036e703a36dcdc374c182f40292"]);
+    assert_eq!(
+        (&*item.node, &*item.site, item.attested_by.as_deref()),
+        ("vessel-0", "vessel", Some("port-a-2"))
+    );
+}
