@@ -21,7 +21,7 @@
 //! | `fleet::route_check`, `fleet::uplink` | whether other sites answer; a vessel's gateway |
 //! | `fleet::summaries` | feeds of summaries, and watches of single keys |
 //! | `fleet::ring` | which partitions a node owns, and which holders feed it |
-//! | `detect::replicas` | the index of each held site |
+//! | `detect::replicas` | the index of each held site; on a side without a complete holder, a partial one |
 //! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
 //! | `detect::alert_evidence` | from an alert to evidence, for `evidence-of` |
 //! | `control` | operators' commands, and analysts' actions |
@@ -87,4 +87,5 @@ pub use hmesh_verdict::{
 };
 pub use log::{CHUNK_ENTRIES, Coverage, Entries, FLEET_SCOPE, LogId, Position, Stream};
 pub use mesh::Mesh;
+pub use placement::choose_archives;
 pub use storage::*;

@@ -223,6 +223,16 @@ pub fn rank_holders(context: &Context, site: SiteId) -> Vec<Peer> {
     holders
 }
 
+/// Whether the part of the shore site `site` that this process reaches has no complete holder.
+pub fn lacks_history(context: &Context, site: SiteId) -> bool {
+    match context.is_own_site(site) {
+        true => context.config.has_leaves && context.membership.view.complete_holders.is_empty(),
+        false => {
+            (context.directory.sites.get(&site)).is_some_and(|site| site.has_incomplete_servers)
+        }
+    }
+}
+
 pub fn get_role_index(context: &Context) -> usize {
     context.membership.view.own_index
 }

@@ -178,11 +178,9 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Report {
     if !report.violations.is_empty() {
         println!("seed {seed} has {:?}", scenario.features);
     }
-    for sample in report
-        .latencies
-        .iter()
-        .filter(|sample| report.violations.is_empty() && sample.exceeds_limit(TIMELY_MS))
-    {
+    for sample in report.latencies.iter().filter(|sample| {
+        report.violations.is_empty() && sample.latency_ms > sample.classes[0].get_limit_ms()
+    }) {
         println!("seed {seed} has a late alert: {sample:?}");
     }
     report

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
-use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
+use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, NodeId, Role, Uplink};
 use hmesh_proto::{MeshConfig, PeerConfig, SiteConfig};
 
 /// Identifies a node or the console, which has the highest index.
@@ -76,6 +76,19 @@ impl Topology {
     /// Returns the hosts of `site`.
     pub fn get_site_hosts(&self, site: usize) -> Range<HostIndex> {
         self.site_hosts[site].clone()
+    }
+
+    /// Returns the archives of `site`, and its other nodes.
+    pub fn partition_archives(&self, site: usize) -> [Vec<HostIndex>; 2] {
+        let site_name = self.format_site_name(site);
+        let get_node = |host| NodeId::from_names(&site_name, &Self::format_host_name(host));
+        let get_budget_mib = |host| self.disk_budgets_mib.get(host).copied().unwrap_or(u32::MAX);
+        let hosts = self.get_site_hosts(site);
+        let enrolled = (hosts.clone()).map(|host| (get_node(host), get_budget_mib(host)));
+        let archives = hmesh_proto::choose_archives(enrolled, self.archive_count);
+        let is_archive =
+            |host: &HostIndex| archives.iter().any(|(node, _)| *node == get_node(*host));
+        <(Vec<_>, Vec<_>)>::into(hosts.partition(is_archive))
     }
 
     pub(crate) fn get_hosts(&self) -> Range<HostIndex> {

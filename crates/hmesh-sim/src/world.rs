@@ -139,8 +139,11 @@ impl<'a> World<'a> {
             })
             .collect();
         self.record_final_blocks();
+        // A leaf answers from a holder's store.
+        let has_own_store =
+            |host: &Host| (host.process.iter()).all(|process| process.mesh.lists_verdicts());
         self.history.final_alert_indexes = (self.scenario.topology.get_nodes())
-            .filter(|&node| self.hosts[node].is_healthy())
+            .filter(|&node| self.hosts[node].is_healthy() && has_own_store(&self.hosts[node]))
             .map(|node| (node, self.hosts[node].alert_indexes.clone()))
             .collect();
         if self.scenario.queries_scores {
@@ -465,7 +468,7 @@ impl<'a> World<'a> {
                         })
                     }
                     VerdictOutcome::Accepted { alert, .. } => {
-                        tracing::info!(entity = ?alert.entity, window = %alert.window.start, alert.detected_by, alert.verified, "alert");
+                        tracing::info!(alert.id, entity = ?alert.entity, window = %alert.window.start, alert.detected_by, alert.verified, "alert");
                         alert_indexes.push(history.alerts.len());
                         history.alerts.push(ServedAlert {
                             host: index,

@@ -39,6 +39,8 @@ pub struct Site {
     pub servers: Vec<(NodeId, SocketAddr)>,
     /// Whether `servers` are those of a minority of the site, so that the rest must be searched for.
     pub has_minority_servers: bool,
+    /// The `ServerList::lacks_history` that came with `servers`.
+    pub has_incomplete_servers: bool,
     /// The last `ServerList::is_open`. A minority's list does not clear it.
     pub is_open: bool,
     /// The address at which this process last reached each node. It overrides an announced one.
@@ -175,6 +177,7 @@ impl Directory {
             certificate: None,
             servers: Vec::new(),
             has_minority_servers: false,
+            has_incomplete_servers: false,
             is_open: false,
             reached: BTreeMap::new(),
             suspected_since_ms: None,

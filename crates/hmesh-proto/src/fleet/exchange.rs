@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::encoding::compute_hash;
 use crate::fleet::directory::{MAX_CONTACTS, is_shore_node, is_vessel_node};
 use crate::link::{LOOPBACK, LinkKind, is_dialled};
-use crate::routing::get_own_servers;
+use crate::routing::{get_own_servers, lacks_history};
 use crate::wire::{Message, Reach, ServerList, SiteRecord};
 
 const MAX_SERVERS: usize = 128;
@@ -168,6 +168,7 @@ fn build_server_list(context: &Context) -> Option<ServerList> {
             || membership.is_slow() && !get_own_servers(context).contains(&context.identity.node)
             || (context.directory.avoided_sites).contains(&context.identity.site),
         sender_reach: get_reach(context),
+        lacks_history: lacks_history(context, context.identity.site),
         has_sender_console: !(context
             .links
             .find_links(|_, peer| peer.role == Role::Console))
@@ -301,10 +302,12 @@ pub fn handle_servers(context: &mut Context, connection: ConnectionId, list: Ser
     link.is_peer_exhausted = list.is_sender_exhausted;
     link.is_peer_side_closed = !list.is_open;
     link.peer_reach = Some(list.sender_reach);
+    link.is_peer_side_incomplete = list.lacks_history;
     link.has_peer_console = list.has_sender_console;
     site.add_contacts(list.contacts);
     site.servers = link.servers.clone();
     site.has_minority_servers = link.is_peer_in_minority();
+    site.has_incomplete_servers = link.is_peer_side_incomplete;
     site.is_open = list.is_open || site.is_open && site.has_minority_servers;
     if context.identity.role == Role::Console
         && let Some(address) = list.untested.choose(&mut context.random)
@@ -333,6 +336,7 @@ pub fn restore_servers(context: &mut Context, site: SiteId) {
     {
         site.servers = link.servers.clone();
         site.has_minority_servers = link.is_peer_in_minority();
+        site.has_incomplete_servers = link.is_peer_side_incomplete;
     }
 }
 

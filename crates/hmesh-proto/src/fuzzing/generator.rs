@@ -400,6 +400,33 @@ impl<'a> Generator<'a> {
         }
     }
 
+    fn generate_history_message(&mut self) -> SiteMessage {
+        use crate::wire::{HistoryPage, HistoryPageEnd, HistoryReply, HistoryRequest};
+        if self.generate_value() {
+            return SiteMessage::RequestHistory(HistoryRequest {
+                is_first: self.generate_value(),
+                known_logs: self.generate_list(|this| this.generate_chunk().log),
+                chunks: self.generate_list(Self::generate_chunk),
+                pages: self.generate_list(|this| HistoryPage {
+                    key: this.generate_key(),
+                    derivation_id: crate::harness::RULES.rules()[0].derivation_id(),
+                    times_ms: this.generate_time()..this.generate_time(),
+                    fact_limit: this.generate_number() as usize,
+                }),
+            });
+        }
+        SiteMessage::History(HistoryReply {
+            evaluated: Some(self.generate_coverage()),
+            pieces: self.generate_list(Self::generate_value::<u8>).into(),
+            chunk_count: self.generate_number() as usize,
+            facts: self.generate_list(Self::generate_value::<u8>).into(),
+            page_ends: self.generate_list(|this| {
+                let end = HistoryPageEnd::Unfinished(this.generate_time());
+                (end, this.generate_number() as usize)
+            }),
+        })
+    }
+
     fn generate_site_message(&mut self) -> SiteMessage {
         match self.generate_value::<u8>() % 17 {
             0 => SiteMessage::Suspect {
@@ -476,6 +503,7 @@ impl<'a> Generator<'a> {
                 epoch: self.generate_number(),
             },
             9 => SiteMessage::RequestHeld(self.generate_coverage()),
+            10 if self.generate_value() => self.generate_history_message(),
             10 => SiteMessage::Held(
                 self.generate_value::<bool>()
                     .then(|| self.generate_coverage()),
@@ -719,6 +747,7 @@ impl<'a> Generator<'a> {
                 sender_reach: [Reach::SiteMinority, Reach::Site, Reach::Shore]
                     [usize::from(self.generate_value::<u8>() % 3)],
                 has_sender_console: self.generate_value(),
+                lacks_history: self.generate_value(),
                 untested: self.generate_list(Self::generate_address),
                 servers: self.generate_list(|this| {
                     (

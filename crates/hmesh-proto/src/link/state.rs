@@ -141,6 +141,8 @@ pub struct Link {
     pub is_peer_exhausted: bool,
     /// Whether the peer has reported that none of the members that it reaches accepts dials.
     pub is_peer_side_closed: bool,
+    /// The peer's last `ServerList::lacks_history`.
+    pub is_peer_side_incomplete: bool,
     /// `None` until the peer's first `Servers`.
     pub peer_reach: Option<Reach>,
     pub has_peer_console: bool,
@@ -199,6 +201,7 @@ impl Link {
             servers: Vec::new(),
             is_peer_exhausted: false,
             is_peer_side_closed: false,
+            is_peer_side_incomplete: false,
             peer_reach: None,
             has_peer_console: false,
             reached_sites: None,

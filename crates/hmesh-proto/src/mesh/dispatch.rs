@@ -453,6 +453,12 @@ impl Mesh {
             SiteMessage::ReturnedFilters(filters) => {
                 self.filter_recovery.handle_filters(peer.node, filters)
             }
+            SiteMessage::RequestHistory(request) => {
+                self.handle_history_request(connection, request)
+            }
+            SiteMessage::History(reply) => {
+                self.handle_history_reply((peer.node, connection), reply)
+            }
             SiteMessage::EndFloodBackup { epoch } => {
                 (self.backup_holder).handle_end(&mut self.context, &peer, epoch)
             }

@@ -3,6 +3,7 @@
 mod bulk;
 mod deferred_lookups;
 mod dispatch;
+mod history;
 mod inputs;
 mod invariants;
 mod queries;
@@ -284,6 +285,7 @@ impl Mesh {
             self.context.links.get_next_flush_ms(),
             self.context.membership.poll_timeout(),
             self.context.durability.poll_timeout(),
+            self.replicas.partial.poll_timeout(),
             self.decider
                 .poll_timeout()
                 .filter(|_| self.context.membership.is_ready()),
@@ -393,6 +395,7 @@ impl Mesh {
         self.has_unfinished_work |= finder.run_slice(&mut parts);
         self.route_signals();
         self.has_unfinished_work |= self.run_score_slice();
+        self.has_unfinished_work |= self.replicas.run_partial_work(&mut self.context);
         self.proof_server
             .answer_proof_requests(&mut self.context, &self.replicas);
         self.flush_links();
@@ -426,6 +429,7 @@ impl Mesh {
             self.tree
                 .reconcile_tree(&mut self.context, &self.replicas, &mut self.replicator);
             self.context.membership.refresh_view();
+            self.replicas.reconcile_partial(&mut self.context);
             (self.lag_monitor).reconcile_lag(&mut self.context, &self.replicator);
             (self.evidence_repair).reconcile_evidence(&mut self.context, &mut self.replicas);
             self.route_signals();

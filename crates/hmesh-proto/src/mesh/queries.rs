@@ -219,6 +219,11 @@ impl Mesh {
         self.context.membership.is_ready() && !self.context.membership.has_role()
     }
 
+    /// Whether this node lists its site's alerts from its own store, and not from a holder's.
+    pub fn lists_verdicts(&self) -> bool {
+        self.context.lists_verdicts()
+    }
+
     /// Returns this node's roles.
     pub fn get_roles(&self) -> Roles {
         let is_first = self.context.membership.is_ready() && get_role_index(&self.context) == 0;

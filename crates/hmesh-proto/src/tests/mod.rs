@@ -39,6 +39,7 @@ mod retention;
 mod revocation;
 mod rule_changes;
 mod scans;
+mod sides;
 mod single_source;
 mod sites;
 mod slow_backlog;

@@ -96,6 +96,8 @@ pub struct ServerList {
     pub sender_reach: Reach,
     /// Whether the sender has a link to a console.
     pub has_sender_console: bool,
+    /// Whether the sender's side has no complete holder, so that the site's mirrors have more old evidence.
+    pub lacks_history: bool,
 }
 
 /// How much of the fleet a shore node reaches. A later variant is better.
@@ -237,6 +239,9 @@ pub enum SiteMessage {
     /// Asks whether one of these episodes, whose keys flood the sender, has a verdict.
     RequestDecided(Vec<hmesh_correlate::Episode>),
     Decided(bool),
+    /// Asks for the receiver's own facts and chunks. The sender waits for the reply before it asks again.
+    RequestHistory(super::HistoryRequest),
+    History(super::HistoryReply),
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

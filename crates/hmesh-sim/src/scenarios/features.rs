@@ -11,6 +11,7 @@ use super::commands::{
     add_reenrolment, add_retirement, add_revocation,
 };
 use super::handoffs::add_handoff;
+use super::sides::{add_holder_loss, add_loss_of_two_disks};
 use super::sites::{add_short_retention, add_site_clock_step, add_site_disk_loss};
 use super::streams::{
     add_attack_with_shared_id, add_copied_burst, add_copied_stream, add_equal_lines, add_saturation,
@@ -26,6 +27,7 @@ use crate::{
 const FEATURE_PROBABILITY: f64 = 0.4;
 /// The share of seeds that use a feature which makes a run much longer.
 const SLOW_FEATURE_PROBABILITY: f64 = 0.1;
+const LEAVES_PROBABILITY: f64 = 0.8;
 
 const COMPOSITE_RULES: [RuleKind; 4] = [
     RuleKind::Capped,
@@ -101,12 +103,23 @@ pub enum Feature {
     Blocks,
     /// The ring owners of a watched key crash, around the arrival of its last event
     Handoffs,
+    /// One site has at least two leaves, and most fleets have three archives a site instead of five
+    Leaves,
+    /// Leaves with old evidence are cut off from all holders, or those stop and may lose their disks
+    HolderLoss,
+    /// A site with leaves loses any two disks at once
+    TwoDisks,
 }
 
 impl Feature {
     /// Returns every feature.
     pub fn list_all() -> &'static [Feature] {
         <Feature as clap::ValueEnum>::value_variants()
+    }
+
+    /// Returns the features before [`Feature::Leaves`], with which the tests' fixed seeds were found.
+    pub fn list_without_leaves() -> &'static [Feature] {
+        &Self::list_all()[..Feature::Leaves as usize]
     }
 
     /// Returns the random numbers of this feature, if it is in `features` and `seed` uses it.
@@ -120,6 +133,7 @@ impl Feature {
             | Feature::CopiedBursts
             | Feature::Saturation
             | Feature::ThinLink => SLOW_FEATURE_PROBABILITY,
+            Feature::Leaves => LEAVES_PROBABILITY,
             _ => FEATURE_PROBABILITY,
         };
         (features.contains(&self) && rng.random_bool(probability)).then_some(rng)
@@ -169,6 +183,10 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::OperatorRevocation => add_operator_revocation(scenario, rng, end_ms),
             Feature::Reenrolment => add_reenrolment(scenario, rng, end_ms),
             Feature::Blocks => add_blocks(scenario, rng, end_ms),
+            // It has shaped the topology.
+            Feature::Leaves => {}
+            Feature::HolderLoss => add_holder_loss(scenario, rng, &rules, end_ms),
+            Feature::TwoDisks => add_loss_of_two_disks(scenario, rng, end_ms),
             Feature::Retirement => add_retirement(scenario, rng, end_ms),
             Feature::SiteDisks => add_site_disk_loss(scenario, rng, end_ms),
             Feature::SiteClocks => add_site_clock_step(scenario, rng, end_ms),

@@ -7,6 +7,7 @@ mod fleet;
 mod handoffs;
 mod long;
 mod random;
+mod sides;
 mod sites;
 mod streams;
 mod traffic;
@@ -15,6 +16,7 @@ pub use features::Feature;
 pub use fleet::generate_fleet;
 pub use long::{generate_churn, generate_vessel_outage};
 pub use random::{generate_extended, generate_large, generate_loaded, generate_random};
+pub use sides::add_split_attack;
 pub use traffic::add_attack;
 
 const SECOND_MS: i64 = 1000;

@@ -6,6 +6,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::faults::{draw_crash, draw_faults};
 use super::features::{Feature, add_features};
+use super::sides::draw_archive_count;
 use super::traffic::{add_attacks, add_burst};
 use super::{SECOND_MS, choose_one};
 use crate::{Action, CutDirection, Fault, HostFault, RuleKind, Scenario, Target, Topology};
@@ -59,9 +60,11 @@ fn generate_scenario(
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let shore_site_count = choose_one(rng, &[0, 1, 1, 2, 2, 3, 3, 4, 5]);
     let vessel_count = choose_one(rng, &[0, 1, 1, 2, 2, 3]).max(usize::from(shore_site_count == 0));
-    let sizes: Vec<usize> = (0..shore_site_count + vessel_count)
+    let mut sizes: Vec<usize> = (0..shore_site_count + vessel_count)
         .map(|_| choose_one(rng, site_sizes))
         .collect();
+    let archive_count = (Feature::Leaves.draw_use(seed, features))
+        .map(|mut rng| draw_archive_count(&mut rng, &mut sizes));
     let mut scenario = Scenario::new(
         seed,
         Topology::new(&sizes[..shore_site_count], &sizes[shore_site_count..]),
@@ -69,6 +72,9 @@ fn generate_scenario(
     if seed % 4 == 3 {
         // The summaries then spill and the watches are suspended all the time.
         scenario.topology.summary_memory_mib = 1.0 / 256.0;
+    }
+    if let Some(archive_count) = archive_count {
+        scenario.topology.archive_count = archive_count;
     }
     let flush_bytes = choose_one(rng, &[1 << 10, 8 << 10, 1 << 20]);
     scenario.store_options = StoreOptions {

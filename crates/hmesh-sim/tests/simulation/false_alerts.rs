@@ -4,7 +4,7 @@ use hmesh_sim::run_scenario;
 use hmesh_sim::scenarios::{Feature, generate_random};
 
 fn assert_no_false_alert(seed: u64) {
-    let report = run_scenario(&generate_random(seed, Feature::list_all()));
+    let report = run_scenario(&generate_random(seed, Feature::list_without_leaves()));
     let mut violations = report.violations;
     violations.retain(|violation| violation.promise == "P1");
     assert_eq!(violations, [], "seed {seed} breaks P1");

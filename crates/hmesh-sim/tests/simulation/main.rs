@@ -9,4 +9,5 @@ mod overload;
 mod promises;
 mod regressions;
 mod satellite;
+mod sides;
 mod slow_roles;

@@ -18,7 +18,7 @@ const SEPARATE_FEATURES: &[Feature] = &[
 ];
 
 fn list_default_features() -> Vec<Feature> {
-    let features = Feature::list_all().iter().copied();
+    let features = Feature::list_without_leaves().iter().copied();
     (features.filter(|feature| !SEPARATE_FEATURES.contains(feature))).collect()
 }
 

@@ -35,13 +35,13 @@ fn an_alert_is_marked_when_a_site_first_reports_to_the_console() {
 /// then, but not their pack.
 #[test]
 fn an_alert_whose_pack_is_lost_is_listed_as_unverified() {
-    let scenario = generate_random(1464, Feature::list_all());
+    let scenario = generate_random(1464, Feature::list_without_leaves());
     assert_eq!(run_scenario(&scenario).violations, []);
 }
 
 /// An owner with a retention period of 60 s has evidence of a window that ended over 2 minutes earlier.
 #[test]
 fn an_owner_with_a_short_retention_period_breaks_no_promise() {
-    let scenario = generate_random(5037, Feature::list_all());
+    let scenario = generate_random(5037, Feature::list_without_leaves());
     assert_eq!(run_scenario(&scenario).violations, []);
 }

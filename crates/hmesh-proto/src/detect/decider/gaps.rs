@@ -235,7 +235,10 @@ impl Gaps {
                 positions: Some(positions.clone()),
             });
         }
-        if !context.logs.has_history_from(query.times_ms.start) {
+        // A partial replica asks every member for copies, which finds those of any time.
+        if !context.logs.has_history_from(query.times_ms.start)
+            && !replicas.partial.covers_episode(query.rule, query.episode)
+        {
             let history = &context.logs.history;
             let end_ms = match history.is_exhausted {
                 true => i64::MAX,

@@ -10,7 +10,7 @@
 //! 1. `cancellation`: a checked verdict of another node ends it.
 //! 2. `search`: the earliest witness, or another if copies of that one may lie in `gaps`.
 //! 3. `waits`, `rule_changes`: whether to decide now, and this node's turn.
-//! 4. `prover`, `repeats`: the proofs of the witness, and whether they show an event twice.
+//! 4. `entries`, `prover`, `repeats`: the proofs of the witness, and whether they show an event twice.
 //! 5. `copies`: the copies that flooded nodes and other sites hold.
 //! 6. `writer`: the verdict.
 //!
@@ -22,6 +22,7 @@ mod audit;
 mod cancellation;
 mod candidate;
 mod copies;
+mod entries;
 mod findings;
 mod gaps;
 mod mask;

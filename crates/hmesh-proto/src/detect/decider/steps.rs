@@ -8,6 +8,7 @@ use hmesh_identity::SiteId;
 
 use super::cancellation::{SampleCheck, poll_decided};
 use super::candidate::{Candidate, CandidateKey, Decider, MAX_STARTED_CANDIDATES, State, Tier};
+use super::entries::find_entry_wait_ms;
 use super::gaps::GapCause;
 use super::prover::{Proving, request_proofs};
 use super::repeats::{needs_surplus_entries, poll_surplus_exclusion};
@@ -248,6 +249,12 @@ impl Decider {
             }
             (_, None) if candidate.has_new_facts => schedule_state(State::Queued, clock_ms),
             (Decision::WaitUntil(due_ms, reason), _) => {
+                // A new stand-in is about to notice that no complete holder is left, which ends this gap.
+                let due_ms = match reason {
+                    WaitReason::Gap(GapCause::Restore) => due_ms
+                        .min(clock_ms + COPY_RETRY_MS.max((clock_ms - candidate.created_ms) / 8)),
+                    _ => due_ms,
+                };
                 let due_ms = due_ms.max(self.delay_next_search(parts, key));
                 self.schedule_retry(key, reason, clock_ms, due_ms)
             }
@@ -285,6 +292,11 @@ impl Decider {
         (rule, witness): (Arc<Rule>, Witness),
         has_avoided_gaps: bool,
     ) -> Next {
+        if *tier == Tier::Site
+            && let Some(due_ms) = find_entry_wait_ms(parts, candidate, &witness)
+        {
+            return schedule_state(State::Waiting(WaitReason::Entries), due_ms);
+        }
         let (context, clock_ms) = (&*parts.context, parts.context.clock_ms);
         let single_site = find_single_site(&witness.facts).filter(|_| *tier == Tier::Ring);
         let is_catching_up = |site: SiteId| {

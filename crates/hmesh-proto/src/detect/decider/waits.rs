@@ -85,6 +85,8 @@ pub(super) enum WaitReason {
     Storm,
     /// The episode precedes its rule's last change, and the packs that matched its events are requested.
     PackDates,
+    /// A partial replica is fetching the entries of the witness.
+    Entries,
     /// Some evidence could not be proven.
     ProofRetry,
     /// A node that seems connected has not answered the request for copies.

@@ -3,6 +3,7 @@
 mod access;
 mod arrivals;
 mod derivation;
+mod partial;
 mod verdict_table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use self::arrivals::LateArrivals;
 use self::derivation::{Derivation, IndexedRules, ReverseScan, SliceObserver};
+use self::partial::PartialReplica;
+pub use self::partial::{EntryAvailability, lacks_complete_holder};
 use self::verdict_table::VerdictTable;
 use crate::context::{Context, Signal};
 use crate::encoding::{decode_versioned, encode_versioned};
@@ -164,6 +167,7 @@ pub struct Replicas {
     sites: BTreeMap<SiteId, Replica>,
     pub verdicts: VerdictTable,
     pub late_arrivals: LateArrivals,
+    pub partial: PartialReplica,
     /// The highest event time received from another origin since the start.
     newest_peer_event_ms: Option<i64>,
     /// The length of the decider's queue.
@@ -341,6 +345,7 @@ impl Replicas {
 
     /// Applies the current rules to every index, and starts deriving those that are new or changed.
     pub fn handle_new_rules(&mut self, context: &mut Context) {
+        self.partial.restart_loads();
         for (site, replica) in &mut self.sites {
             replica.engine.set_rules(context.rules.clone());
             let indexed = replica.derivation.get_indexed_rules();
@@ -355,6 +360,9 @@ impl Replicas {
         if log.origin != context.identity.node {
             let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();
             self.newest_peer_event_ms = self.newest_peer_event_ms.max(newest_ms);
+        }
+        if context.is_own_site(log.site) {
+            self.partial.record_facts(context, facts);
         }
         if let Some(replica) = self.sites.get_mut(&log.site) {
             replica.insert_facts(context, facts, self.queued_candidate_count);
@@ -389,6 +397,7 @@ impl Replicas {
             if replica.engine.is_damaged() && context.durability.failure.is_none() {
                 tracing::warn!("an evidence index is damaged; rebuilding it from the logs");
                 replica.start_rebuild(context, *site);
+                self.partial.restart_loads();
             }
             if replica.engine.has_unevaluated_facts()
                 && context.clock_ms - replica.deferred_ms >= BACKLOG_PAUSE_MS

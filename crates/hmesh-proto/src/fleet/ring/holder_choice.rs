@@ -8,7 +8,9 @@ use hmesh_identity::{NodeId, SiteId};
 use rand::Rng;
 
 use crate::context::Context;
-use crate::routing::{choose_link, is_current_holder, rank_holders, require_holder};
+use crate::routing::{
+    Peer, choose_link, find_mirrors, is_current_holder, lacks_history, rank_holders, require_holder,
+};
 
 /// A feed leaves a node that is no longer a holder at two reviews in a row.
 const MIRROR_REVIEW_MS: Range<i64> = 5000..25_000;
@@ -34,33 +36,36 @@ pub struct HolderChoice {
 impl HolderChoice {
     /// Updates `connection`. `degraded_ms` is the time since which its holder has been degraded.
     pub fn review_holder(&mut self, context: &mut Context, site: SiteId, degraded_ms: Option<i64>) {
-        let connection = match self.connection {
+        let clock_ms = context.clock_ms;
+        (self.degraded_holders).retain(|_, retry_ms| *retry_ms > clock_ms);
+        let degraded_holder = (self.connection)
+            .filter(|_| degraded_ms.is_some_and(|ms| clock_ms - ms >= DEGRADED_TIMEOUT_MS))
+            .and_then(|current| Some(context.links.get_peer(current)?.node));
+        (self.degraded_holders)
+            .extend(degraded_holder.map(|node| (node, clock_ms + DEGRADED_RETRY_MS)));
+        if let Some(current) = self.connection {
+            context.links.keep_link(current);
+        }
+        // Stand-ins pass the new evidence on to the mirrors, which also have the old.
+        let mirror = lacks_history(context, site)
+            .then(|| self.choose_untried_link(context, find_mirrors(context, site)));
+        let connection = mirror.flatten().or_else(|| match self.connection {
             None => require_holder(context, site),
-            Some(current) => {
-                context.links.keep_link(current);
-                let is_degraded =
-                    degraded_ms.is_some_and(|ms| context.clock_ms - ms >= DEGRADED_TIMEOUT_MS);
-                (is_degraded.then(|| self.find_untried_holder(context, site, current)))
-                    .flatten()
-                    .or_else(|| self.find_successor(context, site, current))
-                    .or(Some(current))
-            }
-        };
+            Some(current) => degraded_holder
+                .and_then(|_| self.choose_untried_link(context, rank_holders(context, site)))
+                .or_else(|| self.find_successor(context, site, current))
+                .or(Some(current)),
+        });
         if std::mem::replace(&mut self.connection, connection) != connection {
             (self.chosen_ms, self.is_outdated) = (context.clock_ms, false);
         }
     }
 
-    fn find_untried_holder(
-        &mut self,
+    fn choose_untried_link(
+        &self,
         context: &mut Context,
-        site: SiteId,
-        current: ConnectionId,
+        mut holders: Vec<Peer>,
     ) -> Option<ConnectionId> {
-        let (node, clock_ms) = (context.links.get_peer(current)?.node, context.clock_ms);
-        (self.degraded_holders).retain(|_, retry_ms| *retry_ms > clock_ms);
-        (self.degraded_holders).insert(node, clock_ms + DEGRADED_RETRY_MS);
-        let mut holders = rank_holders(context, site);
         holders.retain(|(node, _)| !self.degraded_holders.contains_key(node));
         choose_link(context, holders)
     }

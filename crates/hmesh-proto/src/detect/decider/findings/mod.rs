@@ -19,6 +19,7 @@ use self::queue::FindingCandidate;
 pub use self::queue::FindingQueue;
 use super::cancellation::{is_verdict_acceptable, poll_decided};
 use super::candidate::{CandidateKey, Decider, MAX_STARTED_CANDIDATES, Tier};
+use super::entries::find_entry_wait_ms;
 use super::gaps::GapCause;
 use super::mask::build_mask;
 use super::prover::{Proving, request_proofs};
@@ -275,6 +276,9 @@ impl Decider {
             return Err(Stop::End);
         }
         check_gaps(parts, key, candidate, (&rule, &witness))?;
+        if let Some(due_ms) = find_entry_wait_ms(parts, &mut candidate.common, &witness) {
+            return Err(Stop::WaitUntil(due_ms));
+        }
         let timing = classify_timing(parts, episode, witness.time_ms).ok_or(Stop::End)?;
         let mut proving = Proving::new(rule, witness, timing, parts.context);
         request_proofs(

@@ -13,6 +13,7 @@ use super::step::{EXTENSION_LEAD_MS, Step};
 use super::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use super::task::{MAX_ASKED_NODES, Task};
 use super::{CopyParts, Search};
+use crate::detect::replicas::lacks_complete_holder;
 use crate::log::Stream;
 use crate::site::lag::REPORT_TIMEOUT_MS;
 use crate::site::origin::{SummaryBuilder, WithheldSearch};
@@ -185,11 +186,17 @@ impl FanOut<'_, '_> {
     }
 
     /// As a holder of `site`, finds its copies. In its own site, each member first confirms its log ends.
+    /// Without a complete holder, each searches its own logs instead.
     pub fn search_site(&mut self, site: SiteId) {
-        if self.parts.context.is_own_site(site) {
-            self.open_step(Destination::Members, true);
-        } else {
+        let context = &*self.parts.context;
+        if !context.is_own_site(site) {
             self.search_index(site, Vec::new());
+        } else if lacks_complete_holder(context) {
+            let mut nodes = context.membership.list_reachable_members();
+            nodes.push(context.identity.node);
+            self.search_index(site, nodes.into_iter().map(|node| (site, node)).collect());
+        } else {
+            self.open_step(Destination::Members, true);
         }
     }
 

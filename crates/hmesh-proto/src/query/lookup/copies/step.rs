@@ -63,9 +63,16 @@ impl Step {
         self.connections.first().is_some_and(|connection| {
             context.links.get(*connection).is_some_and(|link| {
                 let heard_ms = link.last_received_ms;
-                *connection == LOOPBACK
-                    || link.kind == LinkKind::Site
-                    || context.clock_ms - heard_ms < (heard_ms - self.sent_ms).min(FAILOVER_MS)
+                let membership = &context.membership;
+                match link.kind {
+                    _ if *connection == LOOPBACK => true,
+                    LinkKind::Site => match &link.peer {
+                        Some(peer) => membership.is_reachable(peer.node),
+                        None => (membership.list_reachable_members().into_iter())
+                            .any(|node| membership.get_address(node) == Some(link.address)),
+                    },
+                    _ => context.clock_ms - heard_ms < (heard_ms - self.sent_ms).min(FAILOVER_MS),
+                }
             })
         })
     }
