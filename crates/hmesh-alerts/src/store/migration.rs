@@ -8,7 +8,7 @@ use super::verdicts::update_document;
 use super::{StoreError, StoredAlert, listings, read_clock};
 use crate::incident::MAX_LIST_LENGTH;
 
-const SCHEMA_VERSION: i64 = 4;
+const SCHEMA_VERSION: i64 = 5;
 const ALERTS_PER_READ: u32 = 256;
 
 /// Brings the database of `connection` to the current schema version.
@@ -23,7 +23,9 @@ pub fn initialize_schema(connection: &mut Connection) -> Result<(), StoreError> 
             transaction.execute(sql, [generate_store_id()])?;
             created_ms = read_clock().0;
         }
-        2 | 3 => tracing::info!("migrating the alert store from schema version {version}"),
+        2..SCHEMA_VERSION => {
+            tracing::info!("migrating the alert store from schema version {version}")
+        }
         SCHEMA_VERSION => return Ok(()),
         found => {
             let supported = SCHEMA_VERSION;
@@ -38,7 +40,10 @@ pub fn initialize_schema(connection: &mut Connection) -> Result<(), StoreError> 
         )?;
         migrate_alerts(&transaction)?;
     }
-    transaction.execute_batch(include_str!("schema_4.sql"))?;
+    if version < 4 {
+        transaction.execute_batch(include_str!("schema_4.sql"))?;
+    }
+    transaction.execute_batch(include_str!("schema_5.sql"))?;
     transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
     Ok(transaction.commit()?)
 }

@@ -26,11 +26,3 @@ CREATE TABLE reports (
     time_ms      INTEGER NOT NULL,
     document     BLOB NOT NULL
 ) STRICT;
-
--- The alerts whose evidence an alert lists. They need not be stored.
-CREATE TABLE alert_links (
-    sequence    INTEGER NOT NULL,
-    followed_id TEXT NOT NULL,
-    PRIMARY KEY (sequence, followed_id)
-) STRICT, WITHOUT ROWID;
-CREATE INDEX alert_links_by_followed ON alert_links (followed_id);

@@ -210,3 +210,15 @@ async fn schema_version_3_keeps_its_alerts_and_gains_findings() {
         );
     }
 }
+
+#[tokio::test]
+async fn schema_version_4_gains_the_chains_of_incidents() {
+    let fixture = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/system/stored_data/v3-0.3.2/console"
+    );
+    let directory = copy_store(Path::new(fixture));
+    let server = TestServer::start(directory.path(), AlertStoreOptions::for_console()).await;
+    let detail = server.get_json("/v1/incidents/1").await;
+    assert_eq!(detail["chain"], serde_json::json!([]));
+}
