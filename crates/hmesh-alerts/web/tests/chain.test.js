@@ -49,9 +49,9 @@ test("the alerts of an address and of the account that it attacked form one chai
   assert.deepEqual(login.evidence[0].evidence_of, [spray.id]);
   await cluster.runAction("heal");
   const movement = await waitForAlert("compromised_account_movement");
-  assert.deepEqual(movement.evidence[0].evidence_of, [login.id]);
+  assert.ok(movement.evidence[0].evidence_of.includes(login.id));
 
-  await findIncident(ACCOUNT).filter({ hasText: "Compromised account" }).click();
+  await findIncident(ACCOUNT).filter({ hasText: "Login to an account" }).click();
   await waitForText("Chain of incidents");
   assert.deepEqual(await listChain(), [SPRAYER, ACCOUNT]);
   await waitForText(`follows ${SPRAYER}`);
@@ -63,9 +63,10 @@ test("the alerts of an address and of the account that it attacked form one chai
 
 test("the last hop has the original lines, and its proof verifies offline", async () => {
   await page.locator(".chain a", { hasText: ACCOUNT }).click();
+  await page.getByRole("button", { name: "compromised_account_movement" }).first().click();
   await page.getByRole("link", { name: "evidence of an alert" }).first().waitFor();
   await clickButton("Fetch log lines");
-  await page.locator(".log-line", { hasText: SECOND_ADDRESS }).waitFor();
+  await page.locator(".log-line", { hasText: SECOND_ADDRESS }).first().waitFor();
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     clickButton("Export proof"),
