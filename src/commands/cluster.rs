@@ -163,7 +163,21 @@ fn print_status(cluster: &Cluster, prints_json: bool) -> anyhow::Result<()> {
             (_, _, true) => "ready",
         };
         let pid = status.pid.map_or(String::new(), |pid| format!("pid {pid}"));
-        writeln!(output, "{:<20} {state:<10} {pid}", status.name)?;
+        let role = match status.members_alive {
+            Some(_) if status.leaf => "leaf",
+            Some(_) if status.name != hmesh_cluster::CONSOLE_NAME => "holder",
+            _ => "",
+        };
+        write!(
+            output,
+            "{:<20} {state:<10} {pid:<12} {role:<7}",
+            status.name
+        )?;
+        if let Some((cpu_ms, heap_kib)) = status.cpu_ms.zip(status.heap_kib) {
+            let (cpu_s, heap_mb) = (cpu_ms as f64 / 1e3, heap_kib as f64 * 1_024.0 / 1e6);
+            write!(output, " CPU {cpu_s:.1} s, heap {heap_mb:.1} MB,")?;
+        }
+        writeln!(output, " disk {:.1} MB", status.disk_bytes as f64 / 1e6)?;
     }
     Ok(())
 }

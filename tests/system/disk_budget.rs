@@ -69,7 +69,11 @@ fn a_small_node_accepts_events_within_its_budget_until_the_archives_are_full() {
     assert!(peak_mib <= u64::from(SMALL_BUDGET_MIB), "{peak_mib} MiB");
     assert!(measure_mib(1) > 2 * u64::from(SMALL_BUDGET_MIB));
     let metrics = client.get_text("/metrics").unwrap();
-    assert!(sum_metric(&metrics, "hmesh_storage_deleted_entries_total", "") > 0.0);
+    // A leaf has never stored its peers' entries.
+    assert_ne!(
+        sum_metric(&metrics, "hmesh_storage_deleted_entries_total", "") > 0.0,
+        sum_metric(&metrics, "hmesh_leaf", "") == 1.0
+    );
     assert_eq!(sum_metric(&metrics, "hmesh_storage_full", ""), 1.0);
     assert!(client.get_text("/readyz").is_err());
     std::thread::sleep(DETECTION_TIMEOUT);

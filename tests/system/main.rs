@@ -15,6 +15,7 @@ mod enrolment;
 mod entities;
 mod harness;
 mod join;
+mod leaves;
 mod load;
 mod network_partitions;
 mod networks;

@@ -18,8 +18,8 @@ mod tests;
 
 pub use annotation_sync::run_annotation_sync;
 pub use api::{
-    ApiError, EntityEvent, EntityReport, FleetReport, FleetSite, UserName, build_page_router,
-    build_router,
+    ApiError, EntityEvent, EntityReport, FleetReport, FleetSite, MAX_WAIT_SECONDS, UserName,
+    build_page_router, build_router,
 };
 pub use fleet_problems::watch_fleet_problems;
 pub use follower::run_follower;

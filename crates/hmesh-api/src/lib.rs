@@ -194,12 +194,19 @@ pub enum Output {
     },
     /// A published rule pack replaces the rules in use.
     RulesChanged(Arc<RuleSet>),
-    /// A peer asks for log lines of this node; reply with `answer_lines`.
+    /// A peer asks for log lines of this node; reply with `answer_lookup`.
     LinesRequested {
-        /// The value to pass to `answer_lines`.
+        /// The value to pass to `answer_lookup`.
         request: RequestId,
         /// At most 64 lines.
         keys: Vec<LineKey>,
+    },
+    /// A member forwards a request to this node's alert store; reply with `answer_lookup`.
+    ApiRequested {
+        /// The value to pass to `answer_lookup`.
+        request: RequestId,
+        /// The HTTP request.
+        content: Box<ApiRequest>,
     },
     /// The result of `request_lookup` or `request_lines`.
     LookupAnswered {

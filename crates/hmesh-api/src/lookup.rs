@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hmesh_correlate::{EventId, Fact, Key, KeyScore, RuleId, Source};
+use hmesh_correlate::{EventId, Fact, Key, KeyScore, RepeatQuery, RuleId, Source};
 use hmesh_identity::{NodeId, SiteId};
 use hmesh_log::{Coverage, Position};
 use hmesh_verdict::proof::Proof;
@@ -54,6 +54,36 @@ pub enum Lookup {
     Scan(ScanLookup),
     /// The newest facts of some keys. Only ring owners ask this.
     Facts(Vec<FactRequest>),
+    /// The facts that a repeat summary is matched with. Only members of the site ask this.
+    RepeatFacts(RepeatQuery),
+    /// A request to the receiver's alert store, from a member of the site that receives no verdicts.
+    Api(ApiRequest),
+}
+
+/// An HTTP request that its sender has authorized.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ApiRequest {
+    /// The HTTP method.
+    pub method: String,
+    /// The path and the query string.
+    pub target: String,
+    /// The name of the authenticated user.
+    pub user: String,
+    /// The value of `Content-Type`.
+    pub content_type: Option<String>,
+    /// The body.
+    pub body: Vec<u8>,
+}
+
+/// The reply to an [`ApiRequest`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ApiReply {
+    /// The HTTP status code.
+    pub status: u16,
+    /// The value of `Content-Type`.
+    pub content_type: Option<String>,
+    /// The body, compressed with Zstandard.
+    pub compressed_body: Vec<u8>,
 }
 
 /// One key of a [`Lookup::Facts`].
@@ -97,6 +127,10 @@ pub enum LookupAnswer {
     Scan(SiteScan),
     /// The facts in the order of their requests, in the protocol's encoding of facts.
     Facts(Vec<u8>),
+    /// The facts.
+    RepeatFacts(Vec<Fact>),
+    /// The reply.
+    Api(ApiReply),
 }
 
 /// Where a [`CopyQuery`] looks.

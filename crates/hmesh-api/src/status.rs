@@ -32,7 +32,8 @@ pub struct SiteScore {
     pub score: f64,
     /// The names of the nodes that acknowledged the evidence, sorted.
     pub sources: Vec<String>,
-    /// False on a vessel that has yet to learn whether its mirrors hold evidence that it has lost.
+    /// False if the score may lack acknowledged evidence: on a minority or without an archive, while
+    /// a member's entries are late, or on a vessel that has yet to hear from its mirrors.
     pub complete: bool,
 }
 
@@ -41,6 +42,9 @@ pub struct SiteScore {
 pub struct Roles {
     /// Whether the node is the root of its site's broadcast tree.
     pub tree_root: bool,
+    /// Whether the node keeps only its own logs.
+    #[serde(default)]
+    pub leaf: bool,
     /// Whether the node is a delegate of a shore site.
     pub delegate: bool,
     /// Whether the node is the gateway of a vessel.

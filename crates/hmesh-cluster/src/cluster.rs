@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use hmesh_net::LinkEmulation;
+use hmesh_runtime::disk_budget::measure_directory;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,14 @@ pub struct MemberStatus {
     pub ready: bool,
     /// The live nodes of its site in its view, if it answers.
     pub members_alive: Option<usize>,
+    /// Whether it answers that it keeps only its own logs.
+    pub leaf: bool,
+    /// The CPU time since its start, if it runs.
+    pub cpu_ms: Option<u64>,
+    /// Its resident anonymous memory, if it runs.
+    pub heap_kib: Option<u64>,
+    /// The size of its data directory.
+    pub disk_bytes: u64,
 }
 
 /// This machine's share of a cluster. Members are named by their index in [`Layout::members`].
@@ -414,6 +423,11 @@ impl Cluster {
                 paused,
                 ready: status.is_some_and(|status| status.ready),
                 members_alive: status.map(|status| status.members_alive),
+                leaf: (status.and_then(|_| client.get_json("/v1/roles").ok()))
+                    .is_some_and(|roles: serde_json::Value| roles["leaf"] == true),
+                cpu_ms: process.and_then(|process| Some(process.get_usage()?.cpu_ms)),
+                heap_kib: process.and_then(|process| process.get_heap_kib()),
+                disk_bytes: measure_directory(&self.get_data_directory(member), None),
             }
         })
     }

@@ -100,6 +100,12 @@ impl Process {
         })
     }
 
+    /// Returns the resident anonymous memory, which is the heap and the stacks.
+    pub fn get_heap_kib(&self) -> Option<u64> {
+        let memory = procfs::process::Process::new(self.pid).ok()?.statm().ok()?;
+        Some(memory.resident.saturating_sub(memory.shared) * procfs::page_size() / 1_024)
+    }
+
     /// Returns how long the present threads have waited for a core, or `None` if the process is gone.
     pub fn sum_run_queue_ms(&self) -> Option<u64> {
         let tasks = procfs::process::Process::new(self.pid).ok()?.tasks().ok()?;
@@ -108,7 +114,6 @@ impl Process {
     }
 
     /// Returns the number of open file descriptors, or `None` if the process is gone.
-    /// Returns the number of open descriptors.
     pub fn count_descriptors(&self) -> Option<usize> {
         procfs::process::Process::new(self.pid)
             .ok()?

@@ -41,8 +41,8 @@ mod versions;
 pub use alert_evidence::AlertLink;
 pub use busy_keys::BusyKeys;
 pub use engine::{
-    Engine, FactUse, Limits, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery, Statistics,
-    SurplusSearch, TopKeysQuery,
+    Engine, FactUse, Limits, RepeatQuery, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery,
+    Statistics, SurplusSearch, TopKeysQuery,
 };
 pub use evidence::*;
 pub use extractor::Extractor;

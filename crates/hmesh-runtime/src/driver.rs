@@ -8,11 +8,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use hmesh_alerts::{AlertStore, MeshFuture, MeshView};
 use hmesh_correlate::{Observation, RuleSet};
-use hmesh_identity::{NodeId, PublicKey};
+use hmesh_identity::{NodeId, PublicKey, Role};
 use hmesh_net::{Transport, TransportEvent, TransportMetrics};
 use hmesh_proto::{
     ControlError, Coverage, HostHash, LineKey, Lookup, LookupAnswer, Mesh, Now, Output, Position,
@@ -23,6 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::http::answer_member;
 use crate::line_store::LineStore;
 
 /// Transport events that are handled before outputs and timers get a turn.
@@ -36,6 +38,9 @@ const BACKLOG_TIME: RangeInclusive<Duration> = Duration::from_millis(2)..=Durati
 const MAX_SLEEP_MS: i64 = 3_600_000;
 
 const MAX_QUEUED_ANNOUNCEMENTS: usize = 256;
+/// A leaf repeats a request for this long, in which it replaces a failed holder.
+pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 type Lines = Option<Vec<Option<String>>>;
 
@@ -149,6 +154,36 @@ impl MeshHandle {
     /// See [`Mesh::is_resuming`].
     pub fn is_resuming(&self) -> bool {
         self.apply_input(|state, now| state.mesh.is_resuming(now))
+    }
+
+    /// See [`Mesh::poll_evidence`].
+    pub async fn wait_for_evidence(&self, lookup: &Lookup) -> bool {
+        let started_ms = self.0.clock.get_now().monotonic_ms;
+        loop {
+            let age_ms = match self.apply_input(|state, now| {
+                let age_ms = now.monotonic_ms - started_ms;
+                (state.mesh.poll_evidence(now, lookup, age_ms), age_ms)
+            }) {
+                (Poll::Ready(has_arrived), _) => return has_arrived,
+                (Poll::Pending, age_ms) => age_ms,
+            };
+            tokio::time::sleep(Duration::from_millis(1 + age_ms as u64 / 8)).await;
+        }
+    }
+
+    /// Returns `None` without an answer.
+    pub async fn request_lookup(
+        &self,
+        site: &str,
+        node: Option<NodeId>,
+        lookup: Lookup,
+    ) -> Option<LookupAnswer> {
+        let (sender, receiver) = oneshot::channel();
+        self.apply_input(|state, now| {
+            let request = state.mesh.request_lookup(now, site, node, lookup);
+            state.lookups.insert(request, sender);
+        });
+        Some(*receiver.await.ok()?)
     }
 
     fn track_submission<E>(
@@ -279,12 +314,26 @@ impl MeshView for MeshHandle {
         node: Option<NodeId>,
         lookup: Lookup,
     ) -> MeshFuture<'_, Option<LookupAnswer>> {
-        let (sender, receiver) = oneshot::channel();
-        self.apply_input(|state, now| {
-            let request = state.mesh.request_lookup(now, site, node, lookup);
-            state.lookups.insert(request, sender);
-        });
-        Box::pin(async { Some(*receiver.await.ok()?) })
+        let site = site.to_owned();
+        let is_console = self.run_query(|mesh| mesh.get_identity()).role != Role::Node;
+        Box::pin(async move {
+            if is_console || node.is_some() {
+                return self.request_lookup(&site, node, lookup).await;
+            }
+            let find_holder = || self.run_query(|mesh| mesh.find_holder(&lookup));
+            let started = Instant::now();
+            loop {
+                let holder = find_holder();
+                if holder.is_none() {
+                    self.wait_for_evidence(&lookup).await;
+                }
+                let answer = self.request_lookup(&site, None, lookup.clone()).await;
+                if answer.is_some() || holder.is_none() || started.elapsed() >= FAILOVER_TIMEOUT {
+                    return answer;
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        })
     }
 
     fn get_fleet(&self) -> MeshFuture<'_, Vec<SiteReport>> {
@@ -312,6 +361,8 @@ pub(crate) struct Driver {
     pub transport: Transport,
     pub messages: mpsc::UnboundedReceiver<DriverMessage>,
     pub alerts: AlertStore,
+    /// Answers the requests that leaves forward.
+    pub alert_router: axum::Router,
     pub lines: Arc<LineStore>,
     /// How long the last turn took without its additional backlog slices.
     pub foreground_time: Duration,
@@ -467,8 +518,19 @@ impl Driver {
             Output::LinesRequested { request, keys } => {
                 let (handle, store) = (self.handle.clone(), self.lines.clone());
                 tokio::spawn(async move {
-                    let lines = store.find_lines(keys).await;
-                    handle.apply_input(|state, now| state.mesh.answer_lines(now, request, lines));
+                    let answer = LookupAnswer::Lines(store.find_lines(keys).await);
+                    handle.apply_input(|state, now| state.mesh.answer_lookup(now, request, answer));
+                });
+            }
+            Output::ApiRequested { request, content } => {
+                let (handle, router) = (self.handle.clone(), self.alert_router.clone());
+                let reply = answer_member(router, state.mesh.has_outputs(), *content);
+                tokio::spawn(async move {
+                    if let Some(answer) = reply.await.map(LookupAnswer::Api) {
+                        handle.apply_input(|state, now| {
+                            state.mesh.answer_lookup(now, request, answer)
+                        });
+                    }
                 });
             }
             Output::LookupAnswered { request, answer } => {

@@ -73,6 +73,7 @@ pub struct Service {
     pub lines: Arc<LineStore>,
     /// Enables the node's routes.
     pub ingest_api: Option<Arc<dyn IngestApi>>,
+    alert_router: axum::Router,
     reloader: Reloader,
     server: Server,
     driver: JoinHandle<()>,
@@ -161,7 +162,9 @@ impl Service {
         if has_host_names {
             tokio::spawn(resolve_names(mesh.clone()));
         }
+        let alert_router = hmesh_alerts::build_router(alerts.clone(), Arc::new(mesh.clone()));
         let driver = Driver {
+            alert_router: alert_router.clone(),
             handle: mesh.clone(),
             transport,
             messages,
@@ -182,6 +185,7 @@ impl Service {
             shutdown: CancellationToken::new(),
             lines,
             ingest_api: None,
+            alert_router,
             reloader,
             server,
             driver: tokio::spawn(driver.run()),
@@ -221,6 +225,7 @@ impl Service {
         let api = Arc::new(Api {
             mesh: self.mesh.clone(),
             alerts: self.alerts.clone(),
+            alert_router: self.alert_router,
             metrics_sources: self.metrics_sources,
             ingest_api: self.ingest_api,
         });

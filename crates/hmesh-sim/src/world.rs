@@ -316,7 +316,7 @@ impl<'a> World<'a> {
                 .map(|reply| reply.score);
             let lookup = hmesh_proto::Lookup::Score(contribution.key.clone(), contribution.time_ms);
             // A node forwards the query once if only the archives have its evidence.
-            if let Some(archive) = process.mesh.find_archive(&lookup).filter(|_| may_forward) {
+            if let Some(archive) = process.mesh.find_holder(&lookup).filter(|_| may_forward) {
                 let is_archive = |host: &Host| host.credentials.identity().node == archive;
                 let archive_index = self
                     .hosts
@@ -507,6 +507,7 @@ impl<'a> World<'a> {
                 Output::RulesChanged(_)
                 | Output::Announcement { .. }
                 | Output::LinesRequested { .. }
+                | Output::ApiRequested { .. }
                 | Output::LookupAnswered { .. } => {}
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
@@ -23,6 +24,9 @@ use crate::store::{StoredAlert, alerts, findings, quarantine};
 use crate::{LineIntegrity, MeshView, OriginalLine};
 
 const MAX_KEYS_PER_REQUEST: usize = 64;
+/// Limits the wait of a client whose `after` this store has not reached. It has read another store, and
+/// learns that only from the reply's `store_id`.
+const FOREIGN_SEQUENCE_WAIT: Duration = Duration::from_secs(1);
 
 type AlertId = Result<Path<String>, PathRejection>;
 
@@ -121,7 +125,7 @@ pub async fn list_alerts(
     let after = i64::try_from(parameters.after.unwrap_or(0)).unwrap_or(i64::MAX);
     let after = start.map_or(after, |start| start.sequence);
     let limit = resolve_limit(parameters.limit, MAX_LIMIT);
-    let deadline = compute_deadline(parameters.wait)?;
+    let mut deadline = compute_deadline(parameters.wait)?;
     let read_page = move |connection: &Connection| {
         let stored_start = (collection.find_cursor)(connection, after)?;
         if start.is_some_and(|start| start != stored_start) {
@@ -146,6 +150,9 @@ pub async fn list_alerts(
             );
             ApiError::new(StatusCode::GONE, message)
         })?;
+        if end.sequence < after {
+            deadline = deadline.min(Instant::now() + FOREIGN_SEQUENCE_WAIT);
+        }
         if !alerts.is_empty()
             || *first_store_id.get_or_insert_with(|| store_id.clone()) != store_id
             || Instant::now() >= deadline

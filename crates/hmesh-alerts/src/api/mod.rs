@@ -30,7 +30,8 @@ use crate::mesh_view::MeshView;
 use crate::store::AlertStore;
 
 const MAX_LIMIT: u32 = 1000;
-const MAX_WAIT_SECONDS: f64 = 3600.0;
+/// The longest wait of a long poll.
+pub const MAX_WAIT_SECONDS: f64 = 3600.0;
 
 #[derive(Clone)]
 struct ApiState {

@@ -36,6 +36,8 @@ struct Reading {
     process: Process,
     time_ms: i64,
     resident_kib: u64,
+    heap_kib: u64,
+    is_leaf: bool,
     disk_bytes: u64,
     descriptor_count: usize,
     counters: [u64; 6],
@@ -67,6 +69,8 @@ fn read_counters(cluster: &Cluster, member: usize) -> Option<Reading> {
         process,
         time_ms: get_unix_ms(),
         resident_kib: usage.resident_kib,
+        heap_kib: process.get_heap_kib()?,
+        is_leaf: sum_metric(&text, "hmesh_leaf", "") > 0.0,
         disk_bytes: hmesh_runtime::disk_budget::measure_directory(
             &cluster.get_data_directory(member),
             None,
@@ -112,6 +116,8 @@ pub(super) fn sample_resources(
                     offset_s: offset_s as u32,
                     elapsed_ms: (after.time_ms - before.time_ms).max(1) as u32,
                     resident_kib: after.resident_kib,
+                    heap_kib: after.heap_kib,
+                    is_leaf: before.is_leaf && after.is_leaf,
                     disk_bytes: after.disk_bytes,
                     descriptor_count: after.descriptor_count,
                     increases: std::array::from_fn(|index| {

@@ -64,6 +64,10 @@ pub(super) struct Sample {
     pub(super) offset_s: u32,
     pub(super) elapsed_ms: u32,
     pub(super) resident_kib: u64,
+    /// The anonymous part of `resident_kib`.
+    pub(super) heap_kib: u64,
+    /// Whether the process kept only its own logs at both ends of the interval.
+    pub(super) is_leaf: bool,
     /// The size of the data directory.
     pub(super) disk_bytes: u64,
     pub(super) descriptor_count: usize,

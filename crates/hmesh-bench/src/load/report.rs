@@ -195,6 +195,13 @@ impl Report {
         ] {
             distribution.write_row(output, label, precision)?;
         }
+        for (role, usage) in [("leaf", &resources.leaves), ("holder", &resources.holders)] {
+            if usage.cpu_percent.count > 0 {
+                (usage.cpu_percent).write_row(output, &format!("{role} CPU, % of a core"), 2)?;
+                (usage.heap_mb).write_row(output, &format!("{role} heap, MB"), 1)?;
+                (usage.disk_mb).write_row(output, &format!("{role} disk, MB"), 1)?;
+            }
+        }
         if resources.open_node_cpu_percent.count > 0 {
             (resources.open_node_cpu_percent).write_row(output, "open node CPU, % of a core", 2)?;
             (resources.open_node_sent_kbit_s).write_row(output, "open node sent kbit/s", 1)?;

@@ -21,6 +21,10 @@ pub(super) struct Resources {
     pub(super) node_memory_mb: Distribution,
     pub(super) node_packets_per_s: Distribution,
     pub(super) node_sent_kbit_s: Distribution,
+    /// Over the nodes that were leaves in every sample.
+    pub(super) leaves: RoleResources,
+    /// Over the other nodes.
+    pub(super) holders: RoleResources,
     /// Over the nodes that `inbound_nodes` leaves open in a site that has closed ones.
     pub(super) open_node_cpu_percent: Distribution,
     pub(super) open_node_sent_kbit_s: Distribution,
@@ -35,6 +39,14 @@ pub(super) struct Resources {
     /// Packets per second after the scanner's warm-up, divided by those before its start.
     pub(super) scanner_packet_ratio: Option<f64>,
     timeline: Vec<TimelinePoint>,
+}
+
+/// Heap is resident anonymous memory. It and the disk space are each node's highest sample.
+#[derive(Debug, Serialize)]
+pub(super) struct RoleResources {
+    pub(super) cpu_percent: Distribution,
+    pub(super) heap_mb: Distribution,
+    pub(super) disk_mb: Distribution,
 }
 
 /// The mean over all nodes in one sampling interval.
@@ -89,6 +101,20 @@ pub(super) fn summarize_resources(plan: &Plan, record: &Record) -> Resources {
     let summarize_nodes = |get_value: &dyn Fn(usize) -> f64| {
         Distribution::new(sampled_nodes.clone().map(get_value).collect())
     };
+    let summarize_role = |is_leaf: bool| {
+        let nodes = (sampled_nodes.clone())
+            .filter(|&node| by_member[node].iter().all(|sample| sample.is_leaf) == is_leaf);
+        let summarize_peaks = |get_bytes: fn(&&Sample) -> u64| {
+            let peaks =
+                (nodes.clone()).filter_map(|node| by_member[node].iter().map(get_bytes).max());
+            Distribution::new(peaks.map(|bytes| bytes as f64 / 1e6).collect())
+        };
+        RoleResources {
+            cpu_percent: Distribution::new(nodes.clone().map(get_cpu_percent).collect()),
+            heap_mb: summarize_peaks(|sample| sample.heap_kib * 1_024),
+            disk_mb: summarize_peaks(|sample| sample.disk_bytes),
+        }
+    };
     let summarize_open_nodes = |get_value: &dyn Fn(usize) -> f64| {
         let nodes = (layout.sites.iter().enumerate())
             .filter(|(_, site)| site.count_open_nodes() < site.node_count)
@@ -114,6 +140,8 @@ pub(super) fn summarize_resources(plan: &Plan, record: &Record) -> Resources {
         node_memory_mb: summarize_nodes(&get_peak_mb),
         node_packets_per_s: summarize_nodes(&|node| get_rate(node, Counter::SentPackets)),
         node_sent_kbit_s: summarize_nodes(&get_sent_kbit_s),
+        leaves: summarize_role(true),
+        holders: summarize_role(false),
         open_node_cpu_percent: summarize_open_nodes(&get_cpu_percent),
         open_node_sent_kbit_s: summarize_open_nodes(&get_sent_kbit_s),
         vessel_up_kbit_s: summarize_vessels(Counter::WanSentBytes),

@@ -277,6 +277,8 @@ fn build_promises_record(plan: &Plan) -> Record {
         .node_alerts
         .insert(record.alerts[0].alert.id.clone(), vec![NODE_ALERT]);
     record.samples.extend([0, 20, 100].map(|offset_s| Sample {
+        heap_kib: 0,
+        is_leaf: false,
         disk_bytes: 0,
         descriptor_count: 0,
         member: 0,

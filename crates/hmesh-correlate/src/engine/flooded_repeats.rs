@@ -6,9 +6,8 @@
 use std::collections::BTreeMap;
 
 use super::Engine;
-use crate::{Contribution, Observation, ObservationOrigin};
+use crate::{Contribution, Fact, Observation, ObservationOrigin};
 
-const MAX_READ_FACTS: usize = 2048;
 /// A flood that continues has a release within this time.
 const MAX_RELEASE_INTERVAL_MS: i64 = 660_000;
 
@@ -19,6 +18,7 @@ impl Engine {
         &mut self,
         summary_ms: i64,
         origin: &ObservationOrigin<'_>,
+        fetched: &[Fact],
         repeats: &mut [Observation],
     ) {
         let mut repeats = (repeats.iter_mut())
@@ -30,22 +30,23 @@ impl Engine {
         let mut facts = Vec::new();
         (self.store.rules).derive_facts(repeat, origin, &mut facts);
         if !facts.is_empty()
-            && (facts.iter())
-                .all(|fact| self.is_withheld_by_peer(&fact.contribution, origin.source.node))
+            && (facts.iter()).all(|fact| {
+                self.is_withheld_by_peer(&fact.contribution, origin.source.node, fetched)
+            })
         {
             repeats.for_each(|repeat| repeat.detections.clear());
         }
     }
 
     /// Whether a node other than `own_node` has a sufficient flood of events like `own` at its time.
-    fn is_withheld_by_peer(&mut self, own: &Contribution, own_node: u64) -> bool {
+    fn is_withheld_by_peer(&mut self, own: &Contribution, own_node: u64, fetched: &[Fact]) -> bool {
         let Some(rule) = self.store.rules.get_rule(own.key.rule).cloned() else {
             return false;
         };
         let window = rule.get_episode(&own.key, own.time_ms).get_time_range();
         // For each node: the significance of its earlier events, and the times of its flood entries.
         let mut floods = BTreeMap::<u64, (f64, Vec<i64>)>::new();
-        for fact in self.load_facts(&own.key, window, MAX_READ_FACTS) {
+        for fact in self.load_site_facts(&own.key, window, fetched) {
             let other = &fact.contribution;
             if fact.source.node != own_node
                 && other.matched_rule == own.matched_rule

@@ -39,6 +39,7 @@ use backfill::Backfill;
 use bounds::{Assessment, Bounds, BoundsTable};
 use entities::EntityTable;
 use reader::{FactStore, select_key};
+pub use repeats::RepeatQuery;
 pub use scan::{ScanCursor, ScanQuery};
 pub use scope::{FactUse, ScopedSearch};
 pub use score::ScoreQuery;

@@ -3,21 +3,108 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use hmesh_event::RepeatSummary;
+use serde::{Deserialize, Serialize};
 
 use super::Engine;
 use crate::busy_keys::{BUSY_FACT_COUNT, BusyKeys};
 use crate::marks::{LineId, LineMatcher};
 use crate::observation::REPEAT_MARK_TAG;
-use crate::{Observation, ObservationOrigin};
+use crate::{Fact, Key, Observation, ObservationOrigin, VALID_TIMES_MS};
 
 /// Bounds each read for one summary of a busy key.
 const MAX_READ_FACTS: usize = 2048;
 /// How far back the repeats of a summary are sought if its previous line is unknown.
 const UNKNOWN_INTERVAL_MS: i64 = 600_000;
 
+/// Bounds the work of one [`RepeatQuery`].
+const MAX_QUERY_RANGES: usize = 32;
+
+/// The reads that matching one summary needs, for a node whose index lacks the other nodes' facts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RepeatQuery {
+    /// The keys and times of the possible full copies.
+    pub copy_ranges: Vec<(Key, Range<i64>)>,
+    /// The windows that matter only if another node has a flood in them.
+    pub flood_ranges: Vec<(Key, Range<i64>)>,
+}
+
 impl Engine {
+    /// Returns what [`Self::identify_repeats`] and [`Self::void_flooded_repeats`] will read for `repeat`.
+    pub fn build_repeat_query(
+        &self,
+        summary: &RepeatSummary,
+        origin: &ObservationOrigin<'_>,
+        busy_keys: &BusyKeys,
+        repeat: &Observation,
+    ) -> RepeatQuery {
+        let (rules, time_ms, mut facts) = (&self.store.rules, repeat.time_ms, Vec::new());
+        rules.derive_facts(repeat, origin, &mut facts);
+        let keys = facts.iter().map(|fact| &fact.contribution.key);
+        let mut query = RepeatQuery::default();
+        if let Some(key) = keys.clone().next()
+            && !busy_keys.contains(key.get_hash(), time_ms)
+        {
+            let start_ms = (summary.get_start_ms()).unwrap_or(time_ms - UNKNOWN_INTERVAL_MS);
+            let first_line = (summary.get_required_copy()).map(|(line_ms, _)| line_ms..line_ms + 1);
+            let ranges = [start_ms..time_ms, time_ms..time_ms + 1].into_iter();
+            (query.copy_ranges).extend(ranges.chain(first_line).map(|times| (key.clone(), times)));
+        }
+        query.flood_ranges.extend(keys.filter_map(|key| {
+            let episode = rules.get_rule(key.rule)?.get_episode(key, time_ms);
+            Some((key.clone(), episode.get_time_range()))
+        }));
+        query
+    }
+
+    /// Answers the `query` of the node `requester`. Without `has_floods`, no other node has a flood log.
+    pub fn load_repeat_facts(
+        &mut self,
+        query: &RepeatQuery,
+        requester: u64,
+        has_floods: bool,
+    ) -> Vec<Fact> {
+        let mut load_range = |(key, times): &(Key, Range<i64>)| {
+            let times = times.start.max(VALID_TIMES_MS.start)..times.end.min(VALID_TIMES_MS.end);
+            self.load_facts(key, times, MAX_READ_FACTS)
+        };
+        let copy_ranges = query.copy_ranges.iter().take(MAX_QUERY_RANGES);
+        let mut facts = Vec::from_iter(copy_ranges.flat_map(&mut load_range));
+        let mut flood_facts = Vec::new();
+        for range in (query.flood_ranges.iter()).take(usize::from(has_floods) * MAX_QUERY_RANGES) {
+            let mut stored = load_range(range);
+            stored.retain(|fact| fact.source.node != requester);
+            // Repeats are voided only if all their keys are flooded.
+            if !(stored.iter()).any(|fact| fact.contribution.provenance.is_flooded()) {
+                return facts;
+            }
+            flood_facts.append(&mut stored);
+        }
+        facts.append(&mut flood_facts);
+        facts
+    }
+
+    /// Returns the newest facts of `key` in `times`, from the index and from `fetched`.
+    pub(super) fn load_site_facts(
+        &mut self,
+        key: &Key,
+        times: Range<i64>,
+        fetched: &[Fact],
+    ) -> Vec<Fact> {
+        let mut facts = self.load_facts(key, times.clone(), MAX_READ_FACTS);
+        if !fetched.is_empty() {
+            let is_selected = |Fact { contribution, .. }: &&Fact| {
+                contribution.key == *key && times.contains(&contribution.time_ms)
+            };
+            facts.extend(fetched.iter().filter(is_selected).cloned());
+            facts.sort_unstable();
+            facts.dedup();
+        }
+        facts
+    }
+
     /// Gives `repeats`, which are the observations of `summary`, the identities of the stored events
     /// that they stand for: those of the same host and message since the summary's previous line.
     /// The other repeats keep the summary's time and its first fingerprints, and get its mark.
@@ -28,12 +115,15 @@ impl Engine {
     /// Evidence has only a host's first label. `is_other_host` excludes events by time and fingerprint.
     /// If it excludes any, nothing is marked, because no other node could tell the hosts apart.
     ///
+    /// `fetched` is another node's result of [`Self::load_repeat_facts`], and counts as stored.
+    ///
     /// The repeats stay distinct, and each is either unchanged or a copy of a stored event.
     pub fn identify_repeats(
         &mut self,
         summary: &RepeatSummary,
         is_other_host: &dyn Fn(i64, u32) -> bool,
         origin: &ObservationOrigin<'_>,
+        fetched: &[Fact],
         busy_keys: &mut BusyKeys,
         repeats: &mut [Observation],
     ) {
@@ -43,7 +133,7 @@ impl Engine {
             has_other_host.set(has_other_host.get() || is_other);
             is_other
         };
-        self.adopt_stored_copies(summary, &is_other_host, origin, busy_keys, repeats);
+        self.adopt_stored_copies(summary, &is_other_host, origin, fetched, busy_keys, repeats);
         if let Some(mark) = summary.encode_mark().filter(|_| !has_other_host.get()) {
             (repeats.iter_mut())
                 .filter(|repeat| repeat.time_ms == summary_ms)
@@ -56,6 +146,7 @@ impl Engine {
         summary: &RepeatSummary,
         is_other_host: &dyn Fn(LineId) -> bool,
         origin: &ObservationOrigin<'_>,
+        fetched: &[Fact],
         busy_keys: &mut BusyKeys,
         repeats: &mut [Observation],
     ) {
@@ -69,7 +160,7 @@ impl Engine {
             return;
         }
         let mut load_facts = |times| {
-            let stored = self.load_facts(&own.key, times, MAX_READ_FACTS);
+            let stored = self.load_site_facts(&own.key, times, fetched);
             if stored.len() >= BUSY_FACT_COUNT {
                 busy_keys.insert(key_hash, own.time_ms);
             }

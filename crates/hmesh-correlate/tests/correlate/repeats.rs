@@ -91,6 +91,7 @@ fn ingest_streams(
                     &summary,
                     &is_other_host,
                     &origin,
+                    &[],
                     &mut busy_keys,
                     &mut observations,
                 );

@@ -8,6 +8,7 @@ use hmesh_runtime::line_store::LineBuffer;
 
 use super::batch::Batch;
 use super::deferred::{DeferredBuffer, SkewDirection};
+use super::repeat_fetcher::RepeatFetcher;
 use super::report::{Reason, Rejection, Report};
 use super::time_check::TimeCheck;
 use super::{DropReason, Ingestor};
@@ -30,6 +31,8 @@ pub struct Job {
     pub is_finished: bool,
     /// The file that the batch is from.
     pub file_path: Option<String>,
+    /// Set on a leaf if the batch has a repeat summary.
+    pub repeat_fetcher: Option<RepeatFetcher>,
     batch: Batch,
     time_check: TimeCheck,
     line_number: u64,
@@ -45,6 +48,7 @@ impl Job {
             deferred: None,
             is_finished: false,
             file_path: None,
+            repeat_fetcher: None,
             batch,
             time_check,
             line_number: 0,
@@ -118,8 +122,25 @@ impl Job {
                     if let Some(summary) = event.record_match() {
                         let is_other_host = ingestor.host_names.build_other_host_test(&event);
                         let busy_keys = &mut extractor.busy_keys;
+                        let mut fetched = Vec::new();
+                        if let Some(fetcher) = &mut self.repeat_fetcher
+                            && let Some(lookup) = (ingestor.mesh).run_query(|mesh| {
+                                mesh.build_repeat_lookup(&summary, busy_keys, &extracted[0])
+                            })
+                        {
+                            match fetcher.fetch_facts(&ingestor.mesh, &summary, lookup) {
+                                Some(facts) => fetched = facts,
+                                None => ingestor.count_drop(DropReason::RepeatTimeout),
+                            }
+                        }
                         (ingestor.mesh).run_query(|mesh| {
-                            mesh.identify_repeats(&summary, &is_other_host, busy_keys, extracted)
+                            mesh.identify_repeats(
+                                &summary,
+                                &is_other_host,
+                                &fetched,
+                                busy_keys,
+                                extracted,
+                            )
                         });
                         unclocked_bytes += CLOCK_INTERVAL_BYTES;
                     }

@@ -14,6 +14,7 @@ mod hosts;
 mod job;
 mod protocol;
 mod queue;
+mod repeat_fetcher;
 mod report;
 mod reservation;
 mod statistics;

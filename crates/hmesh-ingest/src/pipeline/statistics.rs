@@ -30,6 +30,7 @@ pub enum DropReason {
     PartialLine,
     ArrayLimit,
     RepeatLimit,
+    RepeatTimeout,
     EqualLineLimit,
     EventShortened,
     AmbiguousTime,
@@ -38,7 +39,7 @@ pub enum DropReason {
 }
 
 /// Every reason is exported from the start, so that Prometheus sees its first increase.
-const DROP_LABELS: [(DropReason, &str); 17] = [
+const DROP_LABELS: [(DropReason, &str); 18] = [
     (DropReason::OverCapacity, "over_capacity"),
     (DropReason::Disk, "disk"),
     (DropReason::UdpQueueFull, "udp_queue_full"),
@@ -51,6 +52,7 @@ const DROP_LABELS: [(DropReason, &str); 17] = [
     (DropReason::PartialLine, "partial_line"),
     (DropReason::ArrayLimit, "array_limit"),
     (DropReason::RepeatLimit, "repeat_limit"),
+    (DropReason::RepeatTimeout, "repeat_timeout"),
     (DropReason::EqualLineLimit, "equal_line_limit"),
     (DropReason::EventShortened, "event_shortened"),
     (DropReason::AmbiguousTime, "ambiguous_time"),

@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::deferred::DeferredBuffer;
 use super::job::{Job, SUBMISSION_OBSERVATIONS};
+use super::repeat_fetcher::RepeatFetcher;
 use super::time_check::TimeCheck;
 use super::{
     Batch, DropReason, Ingestor, MAX_INLINE_BYTES, MAX_UNSYNCED_OBSERVATIONS, Protocol, Report,
@@ -127,15 +128,16 @@ impl EventStream {
 
     /// A repeat summary is matched with the site's evidence once, so after a pause it waits for the
     /// node to catch up. Plain syslog does not wait, because its senders could lose lines.
-    async fn wait_for_full_copies(&mut self, batch: &Batch) {
-        if (self.protocol == Protocol::File || self.protocol.has_client_retries())
-            && self.settings.repeat_summaries == RepeatSummaries::Match
-            && memchr::memmem::find(batch.get_bytes(), b"message repeated ").is_some()
-        {
-            while self.ingestor.mesh.is_resuming() {
-                tokio::time::sleep(RESUMPTION_POLL_INTERVAL).await;
-            }
+    /// Returns what a leaf needs to fetch that evidence.
+    async fn prepare_repeat_summaries(&mut self, batch: &Batch) -> Option<RepeatFetcher> {
+        (self.settings.repeat_summaries == RepeatSummaries::Match).then_some(())?;
+        memchr::memmem::find(batch.get_bytes(), b"message repeated ")?;
+        let mesh = &self.ingestor.mesh;
+        let may_wait = self.protocol == Protocol::File || self.protocol.has_client_retries();
+        while may_wait && mesh.is_resuming() {
+            tokio::time::sleep(RESUMPTION_POLL_INTERVAL).await;
         }
+        (mesh.run_query(|mesh| mesh.lacks_site_evidence())).then(|| RepeatFetcher::new(may_wait))
     }
 
     /// Returns `Ok` once all observations of `batch` are on disk. If the disk fails and the client
@@ -146,7 +148,7 @@ impl EventStream {
             return Ok(Report::default());
         }
         self.ingestor.gate.wait_until_open(self.protocol).await;
-        self.wait_for_full_copies(&batch).await;
+        let repeat_fetcher = self.prepare_repeat_summaries(&batch).await;
         let started = Instant::now();
         // A request was admitted as a whole.
         let _permit = match self.protocol.is_request() {
@@ -156,7 +158,8 @@ impl EventStream {
         let time_zone =
             (self.time_zone.clone()).unwrap_or_else(|| self.ingestor.system_zone.lock().clone());
         let mut job = self.create_job(batch, &time_zone);
-        let mut prefers_inline = byte_count <= MAX_INLINE_BYTES;
+        let mut prefers_inline = byte_count <= MAX_INLINE_BYTES && repeat_fetcher.is_none();
+        job.repeat_fetcher = repeat_fetcher;
         while !job.is_finished {
             job = self
                 .ingestor

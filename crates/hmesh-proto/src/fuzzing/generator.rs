@@ -805,6 +805,25 @@ impl<'a> Generator<'a> {
                     }
                 }))),
             },
+            19 if self.generate_value() => {
+                let mut generate_ranges = || {
+                    self.generate_list(|this| {
+                        (
+                            this.generate_key(),
+                            this.generate_time()..this.generate_time(),
+                        )
+                    })
+                };
+                let query = hmesh_correlate::RepeatQuery {
+                    copy_ranges: generate_ranges(),
+                    flood_ranges: generate_ranges(),
+                };
+                Message::Site(SiteMessage::RequestLookupAfter {
+                    positions: Coverage::default(),
+                    request: RequestId(id),
+                    lookup: Box::new(crate::Lookup::RepeatFacts(query)),
+                })
+            }
             19 => {
                 let keys = self.generate_list(|this| LineKey {
                     time_ms: this.generate_time(),

@@ -218,9 +218,10 @@ impl Fleet {
                     let lines = keys
                         .iter()
                         .map(|key| Some(format!("host {host} line {}", key.fingerprint)));
-                    self.get_mesh(host)
-                        .answer_lines(now, request, lines.collect());
+                    let answer = crate::LookupAnswer::Lines(lines.collect());
+                    self.get_mesh(host).answer_lookup(now, request, answer);
                 }
+                Output::ApiRequested { .. } => {}
                 Output::LookupAnswered { request, answer } => {
                     let answer = answer.map(|answer| *answer);
                     self.hosts[host].lookup_answers.insert(request, answer);

@@ -1,59 +1,140 @@
-//! Lookups that an archive answers for a member, once it holds that member's last entries. The member
-//! may have just acknowledged them, and they travel along the tree while its request comes directly.
+//! Lookups that wait for evidence before they read the index.
+//!
+//! A member's request waits for that member's last entries: it may have just acknowledged them, and they
+//! travel on another stream. A score also waits for the other members' entries if a holder has failed,
+//! because the leaves of that holder must send them again. On a side without a complete holder, a lookup
+//! of keys waits until the members have sent their facts.
 
-use hmesh_api::{ConnectionId, Lookup, RequestId};
+use std::task::Poll;
+
+use hmesh_api::{ConnectionId, Lookup, Now, RequestId};
+use hmesh_correlate::VALID_TIMES_MS;
+use hmesh_identity::NodeId;
 
 use super::Mesh;
+use crate::context::Context;
+use crate::detect::replicas::lacks_complete_holder;
 use crate::log::Coverage;
-use crate::query::lookup::REQUEST_TIMEOUT_MS;
+use crate::query::lookup::{REQUEST_TIMEOUT_MS, list_read_ranges};
 use crate::wire::Message;
 
 /// Leaves a quarter of the requester's timeout for the lookup itself.
 const ARRIVAL_TIMEOUT_MS: i64 = REQUEST_TIMEOUT_MS * 3 / 4;
 const MAX_DEFERRED_LOOKUPS: usize = 256;
+/// The leaves of a failed holder have another parent within this time.
+const FAILOVER_MS: i64 = 5000;
 
-pub(super) struct DeferredLookup {
+struct DeferredLookup {
     requester: (ConnectionId, RequestId),
     missing: Coverage,
     lookup: Box<Lookup>,
-    deadline_ms: i64,
+    started_ms: i64,
+}
+
+#[derive(Default)]
+pub(super) struct DeferredLookups {
+    lookups: Vec<DeferredLookup>,
+    /// The core of the last view.
+    core: Vec<NodeId>,
+    failover_end_ms: i64,
+}
+
+impl DeferredLookups {
+    /// Notes whether a node of the core has stopped answering.
+    pub fn observe_core(&mut self, context: &Context) {
+        let membership = &context.membership;
+        if self.core != membership.view.get_core() {
+            if self.core.iter().any(|node| membership.is_silent(*node)) {
+                self.failover_end_ms = context.clock_ms + FAILOVER_MS + context.links.slack_ms;
+            }
+            self.core = membership.view.get_core().to_vec();
+        }
+    }
 }
 
 impl Mesh {
+    /// Advances the wait of the driver's own `lookup`, which began `age_ms` ago. The result says whether
+    /// the evidence has arrived before the timeout.
+    pub fn poll_evidence(&mut self, now: Now, lookup: &Lookup, age_ms: i64) -> Poll<bool> {
+        self.advance_clock(now);
+        self.poll_arrival(lookup, self.context.clock_ms - age_ms)
+    }
+
+    fn poll_arrival(&mut self, lookup: &Lookup, started_ms: i64) -> Poll<bool> {
+        let mut has_arrived = !matches!(lookup, Lookup::Score(..)) || self.poll_members(started_ms);
+        if lacks_complete_holder(&self.context) && !self.context.is_leaf() {
+            for (key, times) in list_read_ranges(&self.context, lookup) {
+                has_arrived &= self.replicas.partial.poll_key(&self.context, key, times);
+            }
+        }
+        match has_arrived || self.context.clock_ms >= started_ms + ARRIVAL_TIMEOUT_MS {
+            true => Poll::Ready(has_arrived),
+            false => Poll::Pending,
+        }
+    }
+
+    /// Whether no failure of a holder keeps entries that were acknowledged by `time_ms` from this node.
+    fn poll_members(&mut self, time_ms: i64) -> bool {
+        let (context, deferred) = (&mut self.context, &mut self.deferred_lookups);
+        deferred.observe_core(context);
+        if time_ms < deferred.failover_end_ms {
+            context.request_reconciliation();
+            return (self.lag_monitor.poll_lagging_members(context, time_ms)).is_empty();
+        }
+        context.membership.poll_answers(&deferred.core, time_ms)
+    }
+
     pub(super) fn defer_lookup(
         &mut self,
         requester: (ConnectionId, RequestId),
         positions: Coverage,
         lookup: Box<Lookup>,
     ) {
-        let has_room = self.deferred_lookups.len() < MAX_DEFERRED_LOOKUPS;
-        self.deferred_lookups.push(DeferredLookup {
+        let is_valid =
+            !matches!(*lookup, Lookup::Score(_, at_ms) if !VALID_TIMES_MS.contains(&at_ms));
+        if !is_valid || self.deferred_lookups.lookups.len() >= MAX_DEFERRED_LOOKUPS {
+            return (self.context.links)
+                .send(requester.0, Message::LookupAnswer(requester.1, None));
+        }
+        self.advance_deferred_lookup(DeferredLookup {
             requester,
             missing: positions,
             lookup,
-            deadline_ms: self.context.clock_ms + i64::from(has_room) * ARRIVAL_TIMEOUT_MS,
+            started_ms: self.context.clock_ms,
         });
-        self.start_deferred_lookups();
     }
 
-    /// Starts the lookups whose entries have arrived, and refuses those that have timed out.
+    /// Starts the lookups whose evidence has arrived, and ends the waits that have timed out.
     pub(super) fn start_deferred_lookups(&mut self) {
-        for mut deferred in std::mem::take(&mut self.deferred_lookups) {
-            let (connection, request) = deferred.requester;
-            self.context.logs.retain_missing(&mut deferred.missing);
-            if deferred.missing.is_empty() {
-                let message = Message::RequestLookup {
-                    request,
-                    site: self.context.identity.site,
-                    node: Some(self.context.identity.node),
-                    lookup: deferred.lookup,
-                };
-                self.route_message(connection, message);
-            } else if self.context.clock_ms >= deferred.deadline_ms {
-                (self.context.links).send(connection, Message::LookupAnswer(request, None));
-            } else {
-                self.deferred_lookups.push(deferred);
+        for deferred in std::mem::take(&mut self.deferred_lookups.lookups) {
+            self.advance_deferred_lookup(deferred);
+        }
+    }
+
+    fn advance_deferred_lookup(&mut self, mut deferred: DeferredLookup) {
+        let (requester, started_ms) = (deferred.requester, deferred.started_ms);
+        self.context.logs.retain_missing(&mut deferred.missing);
+        let has_timed_out = self.context.clock_ms >= started_ms + ARRIVAL_TIMEOUT_MS;
+        match self.poll_arrival(&deferred.lookup, started_ms) {
+            Poll::Ready(has_arrived) if deferred.missing.is_empty() => match *deferred.lookup {
+                Lookup::Score(key, at_ms) => {
+                    self.handle_score_request(requester, key, at_ms, has_arrived)
+                }
+                Lookup::RepeatFacts(query) => self.answer_repeat_query(requester, &query),
+                _ => self.route_message(
+                    requester.0,
+                    Message::RequestLookup {
+                        request: requester.1,
+                        site: self.context.identity.site,
+                        node: None,
+                        lookup: deferred.lookup,
+                    },
+                ),
+            },
+            _ if has_timed_out => {
+                (self.context.links).send(requester.0, Message::LookupAnswer(requester.1, None))
             }
+            _ => self.deferred_lookups.lookups.push(deferred),
         }
     }
 }

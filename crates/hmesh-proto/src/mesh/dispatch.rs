@@ -1,7 +1,6 @@
 //! Decoding a peer's messages, authorizing them and routing them to their handlers.
 
 use hmesh_api::{ConnectionId, Lookup, Now, RequestId};
-use hmesh_correlate::VALID_TIMES_MS;
 use hmesh_identity::Role;
 
 use super::Mesh;
@@ -155,12 +154,8 @@ impl Mesh {
                     let (finder, mut parts) = self.split_copy_finder();
                     return finder.handle_request(&mut parts, (connection, request), query);
                 }
-                if let Lookup::Score(key, at_ms) = *lookup {
-                    if self.context.is_own_site(peer.site) && VALID_TIMES_MS.contains(&at_ms) {
-                        return self.handle_score_request((connection, request), key, at_ms);
-                    }
-                    let refusal = Message::LookupAnswer(request, None);
-                    return self.context.links.send(connection, refusal);
+                if matches!(*lookup, Lookup::Score(..)) && self.context.is_own_site(peer.site) {
+                    return self.defer_lookup((connection, request), Default::default(), lookup);
                 }
                 self.lookups.handle_request(
                     &mut self.context,

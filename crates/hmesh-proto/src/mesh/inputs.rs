@@ -8,7 +8,7 @@ use hmesh_api::{
     ConnectionId, HostHash, LineKey, Lookup, LookupAnswer, Now, RequestId, SilentHosts,
     SubmissionId, SubmitError,
 };
-use hmesh_correlate::{BusyKeys, Observation, ObservationOrigin, RepeatSummary};
+use hmesh_correlate::Observation;
 use hmesh_identity::{Identity, NodeId, Role, SiteId};
 use rand::Rng;
 
@@ -215,11 +215,10 @@ impl Mesh {
         self.route_signals();
     }
 
-    /// Answers [`crate::Output::LinesRequested`].
-    pub fn answer_lines(&mut self, now: Now, request: RequestId, lines: Vec<Option<String>>) {
+    /// Answers [`crate::Output::LinesRequested`] or [`crate::Output::ApiRequested`].
+    pub fn answer_lookup(&mut self, now: Now, request: RequestId, answer: LookupAnswer) {
         self.advance_clock(now);
-        self.lookups
-            .finish_request(&mut self.context, request, Some(LookupAnswer::Lines(lines)));
+        (self.lookups).finish_request(&mut self.context, request, Some(answer));
     }
 
     /// Whether this process has just been paused, and may lack evidence that its site already has.
@@ -231,34 +230,6 @@ impl Mesh {
                 !is_index_current(&self.context, &self.replicas, &self.replicator)
             }
             _ => false,
-        }
-    }
-
-    /// Applies [`hmesh_correlate::Engine::identify_repeats`] with the evidence of this site.
-    pub fn identify_repeats(
-        &mut self,
-        summary: &RepeatSummary,
-        is_other_host: &dyn Fn(i64, u32) -> bool,
-        busy_keys: &mut BusyKeys,
-        repeats: &mut [Observation],
-    ) {
-        let identity = &self.context.identity;
-        let origin = ObservationOrigin {
-            source: hmesh_correlate::Source {
-                node: identity.node.0,
-                ..Default::default()
-            },
-            site_name: &identity.site_name,
-            is_satellite: is_vessel_node(identity),
-            ..ObservationOrigin::default()
-        };
-        if let Some(engine) = self.replicas.get_engine(&identity.site) {
-            let summary_ms = repeats[0].time_ms;
-            engine.identify_repeats(summary, is_other_host, &origin, busy_keys, repeats);
-            let mut logs = self.context.logs.held.iter_site(identity.site);
-            if logs.any(|(log, _)| log.stream == Stream::Flood && log.origin != identity.node) {
-                engine.void_flooded_repeats(summary_ms, &origin, repeats);
-            }
         }
     }
 

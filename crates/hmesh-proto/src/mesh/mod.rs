@@ -7,6 +7,7 @@ mod history;
 mod inputs;
 mod invariants;
 mod queries;
+mod repeats;
 mod scores;
 mod signals;
 
@@ -114,7 +115,9 @@ pub struct Mesh {
     has_unfinished_work: bool,
     bulk: BulkWork,
     score_requests: std::collections::VecDeque<scores::ScoreRequest>,
-    deferred_lookups: Vec<deferred_lookups::DeferredLookup>,
+    deferred_lookups: deferred_lookups::DeferredLookups,
+    /// The last result of [`Mesh::find_alert_store`].
+    alert_store: Option<hmesh_identity::NodeId>,
 }
 
 impl Mesh {
@@ -171,7 +174,8 @@ impl Mesh {
             has_unfinished_work: true,
             bulk: BulkWork::default(),
             score_requests: Default::default(),
-            deferred_lookups: Vec::new(),
+            deferred_lookups: Default::default(),
+            alert_store: None,
         };
         mesh.recover_state(&reported);
         mesh
@@ -501,6 +505,7 @@ impl Mesh {
             .expire_subscriptions(&mut self.context, &self.replicas);
         self.replicator.request_truncated_chunks(&mut self.context);
         reconcile_annotations(&mut self.context, &mut self.replicator);
+        self.deferred_lookups.observe_core(&self.context);
         self.lookups.expire_requests(&mut self.context);
         let (finder, mut parts) = self.split_copy_finder();
         finder.reconcile_tasks(&mut parts);

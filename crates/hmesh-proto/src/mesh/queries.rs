@@ -167,14 +167,25 @@ impl Mesh {
         }
     }
 
-    /// Returns the archive to which this node would forward `lookup` about its own site.
-    pub fn find_archive(&self, lookup: &crate::Lookup) -> Option<NodeId> {
-        crate::query::lookup::find_archive(
+    /// Returns the holder to which this node would forward `lookup` about its own site.
+    pub fn find_holder(&self, lookup: &crate::Lookup) -> Option<NodeId> {
+        crate::query::lookup::find_holder(
             &self.context,
             &self.replicator,
             self.context.identity.site,
             lookup,
         )
+    }
+
+    /// Returns the process whose alert store answers this one's clients, or `None` while that is unknown.
+    pub fn find_alert_store(&mut self) -> Option<NodeId> {
+        self.alert_store = crate::query::lookup::find_alert_store(&self.context, self.alert_store);
+        self.alert_store
+    }
+
+    /// Whether this node forwards alerts to outputs.
+    pub fn has_outputs(&self) -> bool {
+        self.context.config.has_outputs
     }
 
     pub(super) fn find_origin_name(&mut self, node: NodeId) -> Option<String> {
@@ -240,6 +251,7 @@ impl Mesh {
         };
         Roles {
             tree_root: is_first,
+            leaf: self.context.is_leaf(),
             delegate: is_delegate(&self.context),
             gateway: is_first && is_vessel_node(&self.context.identity),
             uplink_sites: self.list_site_names(mirrored.clone().filter(has_uplink)),

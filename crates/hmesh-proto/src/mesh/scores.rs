@@ -18,14 +18,27 @@ pub(super) struct ScoreRequest {
     query: ScoreQuery,
     /// The requester has stopped waiting by then.
     deadline_ms: i64,
+    /// Whether the wait for the members' evidence has succeeded.
+    has_arrived: bool,
+}
+
+fn build_answer(request: RequestId, score: Option<SiteScore>, has_arrived: bool) -> Message {
+    let answer = score.map(|mut score| {
+        score.complete &= has_arrived;
+        Box::new(LookupAnswer::Score(score))
+    });
+    Message::LookupAnswer(request, answer)
 }
 
 impl Mesh {
     /// Reads one slice of this site's evidence for `query`. The answer is `None` while the node
-    /// catches up, or if only the archives have that evidence. They answer [`crate::Lookup::Score`].
-    pub fn poll_score(&mut self, query: &mut ScoreQuery) -> Poll<Option<LookupAnswer>> {
+    /// catches up, or if only other holders have that evidence. They answer [`crate::Lookup::Score`].
+    pub fn poll_score(&mut self, query: &mut ScoreQuery) -> Poll<Option<SiteScore>> {
         let rule = self.context.rules.get_rule(query.key.rule);
         let start_ms = (query.at_ms).saturating_sub(rule.map_or(0, |rule| rule.horizon_ms()));
+        let times_ms = start_ms..query.at_ms.saturating_add(1);
+        let has_history = self.context.logs.has_history_from(start_ms)
+            || (self.replicas.partial).poll_key(&self.context, &query.key, times_ms);
         let Some(replica) = self.replicas.get_replica(&self.context.identity.site) else {
             return Poll::Ready(None);
         };
@@ -34,7 +47,7 @@ impl Mesh {
         if is_rejoining
             || self.replicator.is_awaiting_evidence(&self.context)
             || (self.replicator).lacks_refilled_evidence_from(&self.context, start_ms)
-            || !self.context.logs.has_history_from(start_ms)
+            || !has_history
             || !replica.derivation.is_derived(query.key.rule, start_ms)
             || !self.context.membership.is_ready()
             || !self.replicas.is_serving(self.context.identity.site)
@@ -60,22 +73,23 @@ impl Mesh {
             .filter_map(|node| self.find_origin_name(NodeId(*node)))
             .collect();
         sources.sort();
-        Poll::Ready(Some(LookupAnswer::Score(SiteScore {
+        let view = &self.context.membership.view;
+        let has_archive = (view.archives.iter()).any(|node| view.get_ready().contains(node));
+        Poll::Ready(Some(SiteScore {
             score: score.score,
             sources,
-            complete: !is_vessel_node(&self.context.identity)
-                || self.shore_contact.has_met_mirror(),
-        })))
+            complete: has_archive
+                && view.get_minority().is_none()
+                && (!is_vessel_node(&self.context.identity) || self.shore_contact.has_met_mirror()),
+        }))
     }
 
     /// Runs [`Self::poll_score`] to its end, for tests and the simulator.
     pub fn get_score(&mut self, key: &Key, at_ms: i64) -> Option<SiteScore> {
         let mut query = ScoreQuery::new(key.clone(), at_ms);
         loop {
-            match self.poll_score(&mut query) {
-                Poll::Pending => {}
-                Poll::Ready(Some(LookupAnswer::Score(score))) => return Some(score),
-                Poll::Ready(_) => return None,
+            if let Poll::Ready(score) = self.poll_score(&mut query) {
+                return score;
             }
         }
     }
@@ -86,9 +100,10 @@ impl Mesh {
         (connection, request): (ConnectionId, RequestId),
         key: Key,
         at_ms: i64,
+        has_arrived: bool,
     ) {
         let answer = match self.poll_score(&mut ScoreQuery::new(key.clone(), at_ms)) {
-            Poll::Ready(answer) => answer.map(Box::new),
+            Poll::Ready(answer) => answer,
             Poll::Pending if self.score_requests.len() >= MAX_JOBS => None,
             // It starts again in its turn, so that only one large evaluator is in memory.
             Poll::Pending => {
@@ -96,10 +111,11 @@ impl Mesh {
                     requester: (connection, request),
                     query: ScoreQuery::new(key, at_ms),
                     deadline_ms: self.context.clock_ms + REQUEST_TIMEOUT_MS,
+                    has_arrived,
                 });
             }
         };
-        (self.context.links).send(connection, Message::LookupAnswer(request, answer));
+        (self.context.links).send(connection, build_answer(request, answer, has_arrived));
     }
 
     /// Does one slice of the oldest queued request. Returns whether more work remains.
@@ -112,7 +128,7 @@ impl Mesh {
                 Poll::Pending => self.score_requests.push_front(pending),
                 Poll::Ready(answer) => (self.context.links).send(
                     connection,
-                    Message::LookupAnswer(request, answer.map(Box::new)),
+                    build_answer(request, answer, pending.has_arrived),
                 ),
             }
         }

@@ -505,7 +505,7 @@ fn a_node_that_has_never_heard_a_dead_archive_forwards_old_lookups_to_a_true_one
         fleet.restart_host(host);
         fleet.run_for(REPAIR_MS);
         let lookup = Lookup::Score(key.clone(), START_MS + 9);
-        let archive = fleet.get_mesh(host).find_archive(&lookup).unwrap();
+        let archive = fleet.get_mesh(host).find_holder(&lookup).unwrap();
         assert!((0..4).any(|index| fleet.get_identity(index).node == archive));
     }
 }
@@ -748,7 +748,7 @@ fn old_lookups_avoid_an_archive_that_exceeds_its_budget() {
     fleet.run_for(TIMELY_MS);
     let archive = fleet
         .get_mesh(6)
-        .find_archive(&Lookup::Score(key, START_MS + 9));
+        .find_holder(&Lookup::Score(key, START_MS + 9));
     assert_eq!(archive, Some(fleet.get_identity(1).node));
 }
 

@@ -25,7 +25,13 @@ fn submit_lines(fleet: &mut Fleet, host: HostIndex, lines: impl Iterator<Item = 
         extractor.extract_observations(&event, &mut observations);
         if let Some(summary) = event.record_match() {
             let mesh = fleet.get_mesh(host);
-            mesh.identify_repeats(&summary, &|_, _| false, &mut busy_keys, &mut observations);
+            mesh.identify_repeats(
+                &summary,
+                &|_, _| false,
+                &[],
+                &mut busy_keys,
+                &mut observations,
+            );
         }
         fleet.submit_observations(host, &observations);
     }

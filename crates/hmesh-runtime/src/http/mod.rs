@@ -3,6 +3,7 @@
 mod auth;
 mod blocks;
 mod discard;
+mod forwarding;
 mod idle_timer;
 mod parameters;
 mod routes;
@@ -26,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::auth::{ConnectionAuthorization, Permission, Tokens};
 pub use self::discard::{discard_body, discard_request};
+pub(crate) use self::forwarding::answer_member;
 use self::idle_timer::IdleTimer;
 pub use self::parameters::Parameters;
 pub(crate) use self::routes::{Api, MetricsSource, collect_metrics};

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use hmesh_alerts::{AlertStore, ApiError, MeshView};
+use hmesh_alerts::{AlertStore, ApiError};
 use hmesh_proto::{
     ControlCommand, ControlStatus, Lookup, LookupAnswer, MAX_MESSAGE_BYTES, Owners, Position,
     Roles, SiteScore, Status,
@@ -22,8 +22,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::IngestApi;
 use super::auth::{Tokens, authorize_request, list_users};
+use super::forwarding::route_to_store;
 use super::parameters::Parameters;
-use crate::driver::{MeshHandle, get_unix_ms};
+use crate::driver::{FAILOVER_TIMEOUT, MeshHandle, RETRY_INTERVAL, get_unix_ms};
 use crate::metrics::MetricsWriter;
 
 const CONTROL_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,6 +38,8 @@ pub type MetricsSource = Box<dyn Fn(&mut MetricsWriter) + Send + Sync>;
 pub struct Api {
     pub mesh: MeshHandle,
     pub alerts: AlertStore,
+    /// The routes of `alerts`.
+    pub alert_router: Router,
     pub metrics_sources: Vec<MetricsSource>,
     /// `None` for a console.
     pub ingest_api: Option<Arc<dyn IngestApi>>,
@@ -46,8 +49,13 @@ type NodeApiState = State<Arc<Api>>;
 
 /// Returns all routes except those that ingest.
 pub fn build_router(api: Arc<Api>, tokens: Tokens, shutdown: &CancellationToken) -> Router {
-    let alert_routes = hmesh_alerts::build_router(api.alerts.clone(), Arc::new(api.mesh.clone()))
-        .route_layer(from_fn_with_state(shutdown.clone(), cancel_on_shutdown));
+    let mut alert_routes = api.alert_router.clone();
+    if api.ingest_api.is_some() {
+        alert_routes =
+            alert_routes.route_layer(from_fn_with_state(api.mesh.clone(), route_to_store));
+    }
+    let alert_routes =
+        alert_routes.route_layer(from_fn_with_state(shutdown.clone(), cancel_on_shutdown));
     let mut router = Router::new()
         .route("/v1/status", get(get_status))
         .route(
@@ -145,10 +153,7 @@ async fn get_score(
     };
     let mut scores = Vec::new();
     for key in keys {
-        scores.push(match fetch_score(&api.mesh, key, at_ms).await {
-            Some(LookupAnswer::Score(score)) => score,
-            _ => return Err(build_not_ready_error()),
-        });
+        scores.push(fetch_score(&api.mesh, key, at_ms).await?);
     }
     let highest = (scores.into_iter()).max_by(|left, right| left.score.total_cmp(&right.score));
     highest.map(Json).ok_or_else(build_not_ready_error)
@@ -159,7 +164,7 @@ async fn compute_local_score(
     mesh: &MeshHandle,
     key: &hmesh_correlate::Key,
     at_ms: i64,
-) -> Option<LookupAnswer> {
+) -> Option<SiteScore> {
     /// A large query may hold a counter of millions of values, so those take turns.
     static LARGE_QUERY_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
     let create_query = || hmesh_correlate::ScoreQuery::new(key.clone(), at_ms);
@@ -176,17 +181,39 @@ async fn compute_local_score(
     }
 }
 
-/// Asks an archive if this node lacks the evidence. Returns `None` if the node is not ready.
+/// Asks a holder if this node lacks the evidence, and its successor if that fails.
 async fn fetch_score(
-    mesh: &crate::driver::MeshHandle,
+    mesh: &MeshHandle,
     key: hmesh_correlate::Key,
     at_ms: i64,
-) -> Option<LookupAnswer> {
-    if let Some(answer) = compute_local_score(mesh, &key, at_ms).await {
-        return Some(answer);
+) -> Result<SiteScore, ApiError> {
+    let (lookup, started) = (
+        Lookup::Score(key.clone(), at_ms),
+        tokio::time::Instant::now(),
+    );
+    let mut has_forwarded = false;
+    while started.elapsed() < FAILOVER_TIMEOUT {
+        let status = mesh.run_query(|mesh| mesh.get_status());
+        if status.ready && mesh.run_query(|mesh| mesh.find_holder(&lookup)).is_some() {
+            has_forwarded = true;
+            let answer = mesh
+                .request_lookup(&status.site, None, lookup.clone())
+                .await;
+            if let Some(LookupAnswer::Score(score)) = answer {
+                return Ok(score);
+            }
+        } else {
+            let has_arrived = !status.ready || mesh.wait_for_evidence(&lookup).await;
+            if let Some(mut score) = compute_local_score(mesh, &key, at_ms).await {
+                score.complete &= has_arrived;
+                return Ok(score);
+            } else if !has_forwarded {
+                return Err(build_not_ready_error());
+            }
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
-    let status = Some(mesh.run_query(|mesh| mesh.get_status())).filter(|status| status.ready)?;
-    (mesh.send_lookup(&status.site, None, Lookup::Score(key, at_ms))).await
+    Err(ApiError::unavailable("no holder of this site has answered"))
 }
 
 /// An operator's command is built from the answers of the server, which lacks the earlier commands

@@ -15,7 +15,7 @@ use crate::log::{Position, Stream};
 
 const FACTS_PER_SLICE: usize = 2048;
 const EVENTS_PER_SLICE: usize = 16;
-const MAX_KEYS: usize = 256;
+pub const MAX_KEYS: usize = 256;
 pub const MAX_EVENTS: usize = 1024;
 /// The most facts of one key that are read to fill a page. `max_facts` may be less than a page needs.
 const MAX_PAGE_FACTS: usize = 48 * MAX_EVENTS;

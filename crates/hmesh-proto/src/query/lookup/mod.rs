@@ -1,8 +1,8 @@
 //! Analysts' questions about a site, which one of its holders answers.
 //!
 //! A console asks over a link that already brings it the site's verdicts, so a lookup dials nothing
-//! outside a site, and a vessel's is answered ashore. A node asks only itself. The holder works in
-//! short slices and serves its lookups in turn, so a large one delays neither detection nor others.
+//! outside a site, and a vessel's is answered ashore. A node asks itself, or the holder
+//! that it relies on. The holder works in short slices and serves its lookups in turn, so a large one delays neither detection nor others.
 //!
 //! Only the origin has the original lines, so [`Lookup::Lines`] goes on hop by hop. Every answer
 //! retraces the path of its request.
@@ -21,14 +21,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hmesh_api::{ConnectionId, Lookup, LookupAnswer, Output, RequestId};
 use hmesh_correlate::Fact;
-use hmesh_identity::{NodeId, SiteId};
+use hmesh_identity::{NodeId, Role, SiteId};
 
 use self::changes::ChangeTable;
 pub use self::copies::{CopyFinder, CopyParts};
 use self::evidence::EvidenceJob;
 use self::facts::FactsJob;
 use self::observations::ObservationsJob;
-pub use self::route::{LINES_HOP_LIMIT, find_archive};
+pub use self::route::{
+    LINES_HOP_LIMIT, find_alert_store, find_holder, find_site_holder, list_read_ranges,
+};
 use self::route::{find_holder_link, find_link_toward_origin};
 use self::scan::SCAN_TIMEOUT_MS;
 pub use self::scan::ScanJob;
@@ -46,6 +48,8 @@ pub const REQUEST_TIMEOUT_MS: i64 = 4000;
 const LINES_TIMEOUT_MS: i64 = REQUEST_TIMEOUT_MS * 3 / 2;
 /// From another site, lines may wait behind a backlog on two satellite links.
 const REMOTE_LINES_TIMEOUT_MS: i64 = 60_000;
+/// A forwarded HTTP request may ask another site for lines.
+const API_TIMEOUT_MS: i64 = 2 * REMOTE_LINES_TIMEOUT_MS;
 const MAX_PENDING_LINE_REQUESTS: usize = 256;
 const MAX_LINE_KEYS: usize = 64;
 pub const MAX_JOBS: usize = 256;
@@ -64,6 +68,8 @@ struct PendingRequest {
     /// How far `deadline_ms` is extended while `next_hop` is heard.
     max_deadline_ms: i64,
     is_for_lines: bool,
+    /// The member that answers in this node's place. The request fails with it.
+    holder: Option<NodeId>,
 }
 
 enum LookupJob {
@@ -124,8 +130,20 @@ impl Lookups {
         mut lookup: Lookup,
     ) -> RequestId {
         let request = RequestId(context.allocate_id());
-        let archive = find_archive(context, replicator, site, &lookup).filter(|_| node.is_none());
-        let node = node.or(archive);
+        let is_from_member = (requester.and_then(|(link, _)| context.links.get_peer(link)))
+            .is_some_and(|peer| peer.role == Role::Node && context.is_own_site(peer.site));
+        // A member has chosen this node. With different views, forwarding could form a cycle.
+        let holder = find_holder(context, replicator, site, &lookup)
+            .filter(|_| node.is_none() && !is_from_member);
+        let node = node.or(holder);
+        let is_for_api = matches!(lookup, Lookup::Api(_));
+        if is_for_api
+            && requester.is_some()
+            && !(is_from_member && node == Some(context.identity.node))
+        {
+            Self::send_answer(context, requester, request, None);
+            return request;
+        }
         let has_room = self.has_room_for(&lookup);
         let is_for_lines = matches!(lookup, Lookup::Lines { .. });
         let is_local = replicas.get_replica(&site).is_some()
@@ -140,6 +158,7 @@ impl Lookups {
         };
         let deadline_ms = match is_for_lines {
             true => context.clock_ms + LINES_TIMEOUT_MS,
+            false if is_for_api => context.clock_ms + API_TIMEOUT_MS,
             false if matches!(lookup, Lookup::Scan(_)) => context.clock_ms + SCAN_TIMEOUT_MS,
             false => context.clock_ms + REQUEST_TIMEOUT_MS,
         };
@@ -155,11 +174,12 @@ impl Lookups {
                 deadline_ms,
                 max_deadline_ms,
                 is_for_lines,
+                holder: holder.or(node.filter(|_| is_for_api && !is_local)),
             },
         );
         if let Some(connection) = next_hop {
             let lookup = Box::new(lookup);
-            let message = match archive {
+            let message = match holder {
                 Some(_) => Message::Site(SiteMessage::RequestLookupAfter {
                     positions: context.select_last_entries(),
                     request,
@@ -212,8 +232,12 @@ impl Lookups {
                 LookupJob::Evidence(Box::new(EvidenceJob::new(lookup, is_partial)))
             }
             // `Mesh` passes a peer's request for these to other parts.
-            Lookup::Score(..) | Lookup::Copies(_) => {
+            Lookup::Score(..) | Lookup::Copies(_) | Lookup::RepeatFacts(_) => {
                 return self.finish_request(context, request, None);
+            }
+            Lookup::Api(content) => {
+                let content = Box::new(content);
+                return (context.outputs).push_back(Output::ApiRequested { request, content });
             }
             Lookup::Lines { keys, .. } => {
                 return (context.outputs).push_back(Output::LinesRequested { request, keys });
@@ -333,6 +357,9 @@ impl Lookups {
     pub fn expire_requests(&mut self, context: &mut Context) {
         self.resume_jobs(context.clock_ms);
         for pending in self.pending.values_mut() {
+            if let Some(next_hop) = pending.next_hop.filter(|_| pending.holder.is_some()) {
+                context.links.keep_link(next_hop);
+            }
             if let Some(link) = (pending.next_hop).and_then(|next_hop| context.links.get(next_hop))
             {
                 let silence_ms = context.links.scale_delay(LINES_TIMEOUT_MS);
@@ -340,8 +367,15 @@ impl Lookups {
                     .clamp(pending.deadline_ms, pending.max_deadline_ms);
             }
         }
+        let has_lost_holder = |pending: &PendingRequest| {
+            (pending.holder.zip(pending.next_hop)).is_some_and(|(holder, link)| {
+                context.membership.is_silent(holder) || context.links.get(link).is_none()
+            })
+        };
         let expired = (self.pending.iter())
-            .filter(|(_, pending)| pending.deadline_ms <= context.clock_ms)
+            .filter(|(_, pending)| {
+                pending.deadline_ms <= context.clock_ms || has_lost_holder(pending)
+            })
             .map(|(request, _)| *request);
         for request in Vec::from_iter(expired) {
             self.finish_request(context, request, None);
@@ -355,19 +389,23 @@ impl Lookups {
         request: RequestId,
         answer: Option<LookupAnswer>,
     ) {
+        if let Some(pending) = self.pending.remove(&request) {
+            Self::send_answer(context, pending.requester, request, answer);
+        }
+    }
+
+    fn send_answer(
+        context: &mut Context,
+        requester: Option<Requester>,
+        request: RequestId,
+        answer: Option<LookupAnswer>,
+    ) {
         let answer = answer.map(Box::new);
-        match self
-            .pending
-            .remove(&request)
-            .map(|pending| pending.requester)
-        {
-            Some(Some((connection, request))) => context
-                .links
-                .send(connection, Message::LookupAnswer(request, answer)),
-            Some(None) => context
-                .outputs
-                .push_back(Output::LookupAnswered { request, answer }),
-            None => {}
+        match requester {
+            Some((connection, request)) => {
+                (context.links).send(connection, Message::LookupAnswer(request, answer))
+            }
+            None => (context.outputs).push_back(Output::LookupAnswered { request, answer }),
         }
     }
 }

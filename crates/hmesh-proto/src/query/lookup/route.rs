@@ -1,12 +1,15 @@
 //! Where a lookup goes next.
 
+use std::ops::Range;
+
 use hmesh_api::{ConnectionId, Lookup};
+use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, Role, SiteId};
 
 use crate::context::{Context, is_site_status_fresh};
 use crate::fleet::uplink::Gateway;
 use crate::link::LinkKind;
-use crate::routing::list_other_archives;
+use crate::routing::{list_complete_holders, list_other_archives};
 use crate::site::replication::Replicator;
 use crate::wire::Purpose;
 
@@ -61,27 +64,89 @@ pub(super) fn find_link_toward_origin(
     Some(context.links.dial_link(address, LinkKind::Site))
 }
 
-/// Returns the archive that answers `lookup`, if this node lacks evidence that it selects.
-pub fn find_archive(
+/// Returns the keys that `lookup` reads, each with its event times.
+pub fn list_read_ranges<'a>(context: &Context, lookup: &'a Lookup) -> Vec<(&'a Key, Range<i64>)> {
+    match lookup {
+        Lookup::Score(key, at_ms) => Vec::from_iter(context.rules.get_rule(key.rule).map(|rule| {
+            (
+                key,
+                at_ms.saturating_sub(rule.horizon_ms())..at_ms.saturating_add(1),
+            )
+        })),
+        Lookup::Evidence(lookup) => {
+            let keys = lookup.keys.iter().take(super::evidence::MAX_KEYS);
+            keys.map(|key| (key, lookup.times.clone())).collect()
+        }
+        Lookup::RepeatFacts(query) => {
+            let ranges = query.copy_ranges.iter().take(1);
+            ranges.map(|(key, times)| (key, times.clone())).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the member that answers for this site, unless this node has as much of its recent evidence.
+pub fn find_site_holder(context: &Context) -> Option<NodeId> {
+    let (view, own_node) = (&context.membership.view, context.identity.node);
+    if context.logs.has_history_from(context.unix_ms) {
+        return None;
+    }
+    let fallback = || {
+        view.rank_core(own_node.0)
+            .into_iter()
+            .find(|node| *node != own_node)
+    };
+    (list_complete_holders(context).first().copied())
+        .or_else(|| fallback().filter(|_| context.is_leaf()))
+}
+
+/// Returns the process whose alert store answers this one's clients. A starting leaf has none. It keeps
+/// the `former` holder unless another is in a better state, because each change makes clients read again.
+pub fn find_alert_store(context: &Context, former: Option<NodeId>) -> Option<NodeId> {
+    let (own_node, view) = (context.identity.node, &context.membership.view);
+    if context.identity.role != Role::Node || context.lists_verdicts() {
+        return Some(own_node);
+    }
+    match find_site_holder(context) {
+        Some(holder) => (former
+            .filter(|node| *node != own_node && view.have_equal_tiers(*node, holder)))
+        .or(Some(holder)),
+        None => context.membership.is_ready().then_some(own_node),
+    }
+}
+
+/// Returns the member that answers `lookup`, if this node lacks evidence that it selects.
+pub fn find_holder(
     context: &Context,
     replicator: &Replicator,
     site: SiteId,
     lookup: &Lookup,
 ) -> Option<NodeId> {
+    if !context.is_own_site(site) || context.identity.role != Role::Node {
+        return None;
+    }
     let oldest_ms = match lookup {
         Lookup::Evidence(lookup) => lookup.times.start,
         Lookup::Scan(lookup) => lookup.times.start,
+        Lookup::Observations { since_ms, .. } => *since_ms,
         Lookup::Score(key, at_ms) => {
             at_ms.saturating_sub(context.rules.get_rule(key.rule)?.horizon_ms())
+        }
+        Lookup::TopKeys { .. } | Lookup::Changes { .. } | Lookup::RepeatFacts(_) => {
+            return find_site_holder(context);
         }
         _ => return None,
     };
     // A node never receives the part of a refill below its floor, so only an archive sees it end.
     let awaits_refill = !context.logs.has_history_from(i64::MIN)
         && replicator.lacks_refilled_evidence_from(context, oldest_ms);
-    if !context.is_own_site(site) || context.logs.has_history_from(oldest_ms) && !awaits_refill {
+    if context.logs.has_history_from(oldest_ms) && !awaits_refill {
         return None;
     }
-    // A node that has never heard a dead archive takes a sixth member for one, which ranks last.
-    list_other_archives(context).first().copied()
+    let archives = list_other_archives(context);
+    // A leaf's first choice is its parent, which gets its entries first.
+    let holder = find_site_holder(context);
+    (holder.filter(|node| archives.is_empty() || archives.contains(node)))
+        // A node that has never heard a dead archive takes a sixth member for one, which ranks last.
+        .or(archives.first().copied())
 }

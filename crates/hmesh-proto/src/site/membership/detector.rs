@@ -186,6 +186,26 @@ impl Membership {
         self.start_check(node, CONFIRMATION_PINGS, is_announced);
     }
 
+    /// Whether each of `nodes` other than this one has answered since `time_ms`. Pings the others, and
+    /// checks those whose answer is late.
+    pub fn poll_answers(&mut self, nodes: &[NodeId], time_ms: i64) -> bool {
+        let is_late = self.clock_ms - time_ms >= PING_INTERVAL_MS;
+        let mut have_answered = true;
+        for &node in nodes {
+            if let Some(member) = self.members.get(&node)
+                && member.last_ack_ms < time_ms
+            {
+                have_answered = false;
+                if member.last_ping_ms < time_ms {
+                    self.ping_member(node);
+                } else if is_late && member.check.is_none() {
+                    self.start_check(node, PERIODIC_PINGS, true);
+                }
+            }
+        }
+        have_answered
+    }
+
     fn is_refusing(&self, member: &Member) -> bool {
         member.refused_ms > Some(self.clock_ms - REFUSAL_LIFETIME_MS)
     }

@@ -43,6 +43,13 @@ impl View {
         nodes.into_iter().map(|(_, node)| *node).collect()
     }
 
+    /// Whether both nodes are in the core, and only a hash decides which of them is preferred.
+    pub fn have_equal_tiers(&self, left: NodeId, right: NodeId) -> bool {
+        let find_tier =
+            |node| Some(self.core_tiers[self.core.iter().position(|other| *other == node)?]);
+        find_tier(left).is_some_and(|tier| find_tier(right) == Some(tier))
+    }
+
     /// Returns the ready holders in their rank order for the key that has `key_hash`.
     pub fn rank_deciders(&self, key_hash: u64) -> Vec<NodeId> {
         let mut deciders = self.rank_core(key_hash);

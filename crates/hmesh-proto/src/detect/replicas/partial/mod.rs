@@ -341,7 +341,6 @@ impl PartialReplica {
 
     /// Starts or continues the load of the facts of `key` in `times_ms` for a lookup. Returns whether the
     /// site's index has those of every responsive member.
-    #[expect(dead_code, reason = "no lookup uses it yet")]
     pub fn poll_key(&mut self, context: &Context, key: &Key, times_ms: Range<i64>) -> bool {
         let Some((client, rule)) = self.client.as_mut().zip(context.rules.get_rule(key.rule))
         else {
