@@ -60,6 +60,7 @@
 |  | [cost-of-a-holder](design/cost-of-a-holder.md) | what a holder pays outside its index, and the speed of backlogs |
 |  | [roles-follow-capability](design/roles-follow-capability.md) | a role goes to a node that can do it |
 |  | [slow-roles](design/slow-roles.md) | slow nodes and congested sites give up their roles |
+|  | [forwarding](design/forwarding.md) | how a leaf answers for alerts, scores and repeat summaries |
 |  | [linear-membership](design/linear-membership.md) | a start without a key exchange for each pair, and a site of 1,000 that did not settle |
 |  | [overload](design/overload.md) | overload must not look like failure |
 |  | [split-site-heal](design/split-site-heal.md) | the heal of a split site |

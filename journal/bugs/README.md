@@ -329,7 +329,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N72](network/N72-slower-heal-of-a-thousand-nodes.md) | 1,000 nodes on one host cost more, and heal more slowly, than on 0.2.3 | P | open |
+| [N72](network/N72-slower-heal-of-a-thousand-nodes.md) | 1,000 nodes on one host cost more, and heal more slowly, than on 0.2.3 | P | fixed |
 | [K51](network/K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed |
 | [K32](network/K32-cloned-key.md) | two processes with one key hide the attacks that span them | W | limit |
 | [J9](network/J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed |

@@ -47,3 +47,28 @@ The profile was key exchanges and probes. The logs have no suspicions, so the ca
 - Each suspicion starts checks of 16 more members. With hearsay each of those is a key exchange, so under overload the cascade brings the quadratic cost back when the host can least afford it. This is unchanged.
 
 The next step is to map a cut without probing one's own side: take the members that the tree has confirmed since the suspicion as alive, and check only the others. The simulator charges no CPU for probes, so it cannot show this collapse.
+
+## Cuts and heals
+
+The first design only postponed the key exchanges. A cut makes each node check every member. Each one on its own side cost a key exchange, and each one on the other side six datagrams with a certificate. The heal paid for the remaining keys.
+
+A member's record now has a random *roster secret*. A node that has no key with the member pings it under that secret, in about 40 bytes and one round trip. Any member could forge the answer, so it counts as hearsay. Periodic probes,
+the first 16 members and polls for log ends still take the pair's key, and after one such ping no other answer counts. A ping under a false or former secret gets a `Hello`, so a liar cannot make a member suspect.
+
+Two smaller changes came with it, and were not measured separately. A leaf no longer sends its parent's hearsay back. An indirect ping goes only to relays that have a key; the others had dropped it and started a key exchange.
+
+| option | result |
+| --- | --- |
+| take members that the tree has confirmed since the suspicion as alive | not built: the tree is being rebuilt just then, and every member would have to issue a record |
+| believe a newer record of a dead member | not built: it helps only the heal, and a member that only the tree reaches would get roles |
+| a ping with a nonce and no tag | not built: anyone on the path could keep a dead member alive |
+
+The protocol's harness ran one idle site with leaves, and cut off every third node 9 s after the start. Times are simulated, and each row includes the following 2 s. The CPU time is the harness's on a loaded host, in one run of each at the same time.
+
+| 300 nodes | settled after, s | kB sent by a node | keys of the median node | CPU for each node, ms |
+| --- | --- | --- | --- | --- |
+| start | 4.1 → 4.1 | 189 → 129 | 27 → 27 | 31 → 25 |
+| cut, until the others are dead | 15.7 → 14.9 | 428 → 130 | 211 → 59 | 113 → 64 |
+| heal | 0.9 → 1.0 | 118 → 53 | 299 → 80 | 50 → 25 |
+
+With the change, a site of 1,000 started in 3.6 simulated seconds, with 306 kB and 28 keys for each node. The harness has no limit on CPU, so it shows the cost and not whether a saturated host settles.

@@ -456,6 +456,7 @@ impl<'a> Generator<'a> {
                     },
                     address: None,
                     advertised: None,
+                    roster_secret: this.generate_value::<bool>().then_some([0; 16]),
                 }))
             }
             3 => SiteMessage::RequestSummary,

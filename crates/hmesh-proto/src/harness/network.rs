@@ -178,6 +178,8 @@ pub struct Network {
     pub sides: BTreeMap<HostIndex, usize>,
     /// The last probes, each with its sender and recipient.
     pub recent_probes: Vec<(HostIndex, HostIndex, Vec<u8>)>,
+    /// The size of all probes and messages so far.
+    pub sent_bytes: usize,
     /// Inputs in flight, by arrival time and sending order.
     pub(super) inputs: BTreeMap<(i64, u64), (HostIndex, Input)>,
     routes: BTreeMap<Endpoint, Route>,
@@ -272,6 +274,11 @@ impl Fleet {
     }
 
     pub(super) fn execute_command(&mut self, sender: HostIndex, command: NetworkCommand) {
+        if let NetworkCommand::Send { payload, .. } | NetworkCommand::Probe { payload, .. } =
+            &command
+        {
+            self.network.sent_bytes += payload.len();
+        }
         match command {
             NetworkCommand::Dial {
                 connection,

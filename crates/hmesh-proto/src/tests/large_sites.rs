@@ -58,6 +58,53 @@ fn members_that_know_each_other_from_hearsay_notice_a_failure_a_restart_and_a_cu
     });
 }
 
+/// Cuts a started site in two until all nodes have noticed, and returns the bytes that a node has sent until the heal has ended.
+fn run_short_cut(fleet: &mut Fleet) -> usize {
+    let former_bytes = fleet.network.sent_bytes;
+    fleet.network.sides = (0..NODE_COUNT).map(|host| (host, host % 2)).collect();
+    fleet.run_until(TIMELY_MS, |fleet| {
+        (0..NODE_COUNT)
+            .all(|host| fleet.get_mesh(host).context.membership.view.ready_count <= NODE_COUNT / 2)
+    });
+    for host in 0..NODE_COUNT {
+        let membership = &fleet.get_mesh(host).context.membership;
+        let counts = (
+            membership.view.ready_count,
+            membership.suspicion_count as usize,
+        );
+        assert_eq!(counts, (NODE_COUNT / 2, NODE_COUNT / 2), "host={host}");
+    }
+    fleet.network.sides.clear();
+    fleet.run_until(3000, |fleet| has_members(fleet, 0..NODE_COUNT, NODE_COUNT));
+    (fleet.network.sent_bytes - former_bytes) / NODE_COUNT
+}
+
+#[test]
+fn a_cut_and_its_heal_need_no_key_for_each_pair() {
+    let mut fleet = Fleet::start(&[("port", NODE_COUNT)]);
+    let sent_bytes = run_short_cut(&mut fleet);
+    let key_count = count_median_keys(&mut fleet);
+    assert!(
+        key_count <= 65 && sent_bytes <= 125_000,
+        "key_count={key_count} sent_bytes={sent_bytes}"
+    );
+}
+
+#[test]
+fn a_false_roster_secret_makes_no_member_suspect() {
+    let mut fleet = Fleet::create(&[("port", NODE_COUNT)]);
+    for host in 0..NODE_COUNT {
+        fleet.add_filter(host, |_, payload| {
+            if let Payload::Message(Message::Site(SiteMessage::Roster(records))) = payload {
+                (records.iter_mut()).for_each(|record| record.roster_secret = Some([0; 16]));
+            }
+            true
+        });
+    }
+    fleet.start_hosts();
+    run_short_cut(&mut fleet);
+}
+
 #[test]
 fn two_nodes_find_each_other_without_any_of_the_first_members() {
     let mut fleet = Fleet::create(&[("port", NODE_COUNT)]);
@@ -82,6 +129,7 @@ fn a_false_record_gives_no_role_and_changes_no_member_that_was_checked() {
         },
         address: Some(get_address(host)),
         advertised: None,
+        roster_secret: None,
     };
     let roster = SiteMessage::Roster(vec![build_record(2, false), build_record(19, true)]);
     fleet.inject_payload(0, 1, Payload::Message(Message::Site(roster)));

@@ -87,4 +87,9 @@ pub struct MemberRecord {
     /// `None` for the sender.
     pub address: Option<SocketAddr>,
     pub advertised: Option<SocketAddr>,
+    /// `None` if the sender has yet to learn that of this `instance`.
+    pub roster_secret: Option<RosterSecret>,
 }
+
+/// Random at each start, and known to the whole site. It authenticates a node's answers as well as hearsay does.
+pub type RosterSecret = [u8; 16];

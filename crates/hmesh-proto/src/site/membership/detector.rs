@@ -58,8 +58,8 @@ impl Membership {
         node: NodeId,
         address: SocketAddr,
         status: MemberStatus,
-        advertised: Option<SocketAddr>,
-        lag_ms: u16,
+        (advertised, lag_ms): (Option<SocketAddr>, u16),
+        knowledge: Knowledge,
     ) {
         let Some(member) = self.members.get_mut(&node) else {
             return;
@@ -69,7 +69,7 @@ impl Membership {
         let is_view_changed = std::mem::take(&mut member.is_unconfirmed)
             || former_liveness != Liveness::Responsive
             || member.status != status;
-        member.knowledge = Knowledge::FirstHand;
+        member.knowledge = knowledge;
         if is_view_changed || member.address != Some(address) {
             self.revision += 1;
             member.revision = self.revision;
@@ -105,7 +105,7 @@ impl Membership {
                     && self.is_contact(node, member)
             };
             for other in select_by_role(self.select_unsettled(is_retry_due)) {
-                self.ping_member(other);
+                self.probe_member(other);
             }
         }
     }
@@ -175,7 +175,7 @@ impl Membership {
             (member.is_unconfirmed, member.nonce) = (true, self.random.random());
         }
         for node in self.select_members(Member::is_responsive) {
-            self.check_member(node, false);
+            self.start_check(node, CONFIRMATION_PINGS, false);
         }
         self.invalidate_view(0);
         self.refresh_view();
@@ -183,7 +183,17 @@ impl Membership {
 
     /// Checks a responsive member after second-hand or ambiguous evidence of its failure.
     pub fn check_member(&mut self, node: NodeId, is_announced: bool) {
+        self.require_key(node);
         self.start_check(node, CONFIRMATION_PINGS, is_announced);
+    }
+
+    fn require_key(&mut self, node: NodeId) {
+        if let Some(member) = self.members.get_mut(&node) {
+            let was_keyless = member.get_probe_secret().is_some();
+            member.is_key_required = true;
+            // The answers to its earlier pings no longer count.
+            (member.check).take_if(|check| was_keyless && !check.awaits_refutation);
+        }
     }
 
     /// Whether each of `nodes` other than this one has answered since `time_ms`. Pings the others, and
@@ -259,8 +269,8 @@ impl Membership {
             return;
         };
         // A first contact takes two round trips, and a key exchange at both ends.
-        let remaining_pings =
-            ping_count - 1 + u8::from(!member.is_confirmed()) * FIRST_CONTACT_PINGS;
+        let is_first_contact = !member.is_confirmed() && member.get_probe_secret().is_none();
+        let remaining_pings = ping_count - 1 + u8::from(is_first_contact) * FIRST_CONTACT_PINGS;
         if let Some(check) = (member.check.as_mut()).filter(|check| !check.awaits_refutation) {
             check.remaining_pings = check.remaining_pings.min(remaining_pings);
             return;
@@ -273,7 +283,7 @@ impl Membership {
             awaits_refutation: false,
         });
         self.schedule_check(node, self.clock_ms + PING_INTERVAL_MS);
-        self.ping_member(node);
+        self.probe_member(node);
     }
 
     fn schedule_check(&mut self, node: NodeId, due_ms: i64) {
@@ -310,7 +320,7 @@ impl Membership {
             });
             self.schedule_check(suspect, due_ms);
         } else if member.knowledge != Knowledge::Hearsay {
-            self.check_member(suspect, false);
+            self.start_check(suspect, CONFIRMATION_PINGS, false);
         }
         is_new_accuser
     }
@@ -334,14 +344,14 @@ impl Membership {
         self.invalidate_view(0);
         self.suspicion_count += 1;
         self.accusations.extend(is_announced.then_some(node));
-        self.ping_member(node);
+        self.probe_member(node);
         let is_unchecked = |member: &Member| {
             member.is_responsive()
                 && member.check.is_none()
                 && self.clock_ms - member.last_ack_ms > RECENT_ACK_MS
         };
         for other in select_by_role(self.select_members(is_unchecked)) {
-            self.check_member(other, false);
+            self.start_check(other, CONFIRMATION_PINGS, false);
         }
     }
 
@@ -371,7 +381,7 @@ impl Membership {
                 check.awaits_refutation = false;
                 check.last_ping_ms = self.clock_ms;
                 check.next_ping_ms = self.clock_ms + PING_INTERVAL_MS;
-                self.ping_member(node);
+                self.probe_member(node);
             }
         }
         self.next_check_ms = self
@@ -427,6 +437,7 @@ impl Membership {
             self.probe_queue.shuffle(&mut self.random);
         }
         if let Some(node) = self.probe_queue.pop() {
+            self.require_key(node);
             self.start_check(node, PERIODIC_PINGS, true);
         } else {
             // With nobody to probe, no round trip would ever displace an old stall.
@@ -451,14 +462,14 @@ impl Membership {
         };
         retried.extend(strangers.choose_multiple(&mut self.random, self.search_count));
         for node in retried {
-            self.ping_member(node);
+            self.probe_member(node);
         }
         for target in self.draw_unsettled(RETRY_COUNT, |member| {
             matches!(member.liveness, Liveness::Suspect { .. })
         }) {
-            self.ping_member(target);
+            self.probe_member(target);
             let nonce = self.members[&target].nonce;
-            for relay in self.select_at_random(INDIRECT_PROBE_COUNT, Member::is_responsive) {
+            for relay in self.select_at_random(INDIRECT_PROBE_COUNT, Member::is_confirmed) {
                 self.send_to_member(relay, ProbeKind::IndirectPing { nonce, target });
             }
         }

@@ -7,12 +7,12 @@ use hmesh_identity::{Certificate, NodeId, Role};
 use hmesh_verdict::trust::Trust;
 
 use super::detector::PING_INTERVAL_MS;
-use super::member::Member;
+use super::member::{Knowledge, Member};
 use super::probe::{Probe, ProbeKind};
 use super::{FANOUT, MAX_MEMBERS, Membership, ProbeTrailer};
 
 /// A later answer comes from a member that was paused, and does not show that it is reachable now.
-const MAX_ROUND_TRIP_MS: i64 = super::MAX_SLACK_MS + 5000;
+pub(super) const MAX_ROUND_TRIP_MS: i64 = super::MAX_SLACK_MS + 5000;
 /// Every member's answer to the announcement of a new address reports that address again.
 const MOVE_ANNOUNCEMENT_INTERVAL_MS: i64 = 3000;
 /// A `Hello` is twelve times as large as a ping, whose source address may be forged. The burst is
@@ -48,6 +48,19 @@ impl Membership {
         if self.credentials.identity().role != Role::Node {
             return Err("probe_unauthorized");
         }
+        if let ProbeKind::RosterPing { nonce, sent_ms } = kind {
+            return (self.handle_roster_ping((sender, address), datagram, (nonce, sent_ms)))
+                .map(|()| None);
+        }
+        if let ProbeKind::RosterAck {
+            nonce,
+            sent_ms,
+            status,
+        } = kind
+        {
+            return (self.handle_roster_ack(sender, datagram, (nonce, sent_ms), status))
+                .map(|()| None);
+        }
         let known = (self.derive_key(sender))
             .and_then(|key| Some((self.members[&sender].identity.clone()?, key)));
         let has_certificate = certificate.is_some();
@@ -77,10 +90,8 @@ impl Membership {
         let Some((identity, key)) =
             authentication.filter(|(_, key)| is_hello || Probe::is_authentic(datagram, key))
         else {
-            if matches!(kind, ProbeKind::Ping { .. })
-                && (self.hello_answers).take_token(HELLO_ANSWER_RATE, self.clock_ms)
-            {
-                self.send_hello(address);
+            if matches!(kind, ProbeKind::Ping { .. }) {
+                self.answer_unauthenticated_ping(address);
             }
             return Err("probe_unauthenticated");
         };
@@ -148,14 +159,24 @@ impl Membership {
                 self.awareness.record_delay(round_trip_ms);
                 self.record_round_trip(sender, round_trip_ms);
                 let former_address = self.record_instance(sender, address, instance);
-                self.handle_ack(sender, address, status, advertised, lag_ms);
+                self.handle_ack(
+                    sender,
+                    address,
+                    status,
+                    (advertised, lag_ms),
+                    Knowledge::FirstHand,
+                );
                 self.record_own_address(sender, observed);
                 self.record_trailer(sender, Some(sent_ms.min(self.clock_ms)), trailer);
                 if let Some(former_address) = former_address {
                     self.send_probe(former_address, &key, false, self.build_ping(sender));
                 }
             }
-            ProbeKind::Ack { .. } | ProbeKind::RouteTest { .. } | ProbeKind::RouteAck { .. } => {}
+            ProbeKind::Ack { .. }
+            | ProbeKind::RosterPing { .. }
+            | ProbeKind::RosterAck { .. }
+            | ProbeKind::RouteTest { .. }
+            | ProbeKind::RouteAck { .. } => {}
             ProbeKind::Refusal { nonce } => {
                 if let Some(member) = self.members.get_mut(&sender)
                     && member.nonce == nonce
@@ -168,12 +189,18 @@ impl Membership {
                 if let Some(member) = self.members.get_mut(&target) {
                     member.relay_requests.truncate(FANOUT);
                     member.relay_requests.insert(0, (sender, nonce));
-                    self.ping_member(target);
+                    self.probe_member(target);
                 }
             }
             ProbeKind::IndirectAck { nonce, target } => self.handle_indirect_ack(target, nonce),
         }
         Ok(None)
+    }
+
+    pub(super) fn answer_unauthenticated_ping(&mut self, address: SocketAddr) {
+        if (self.hello_answers).take_token(HELLO_ANSWER_RATE, self.clock_ms) {
+            self.send_hello(address);
+        }
     }
 
     /// Answers the ping `datagram` with a refusal, if it is authentic and `certificate` is a revoked member's.
@@ -219,7 +246,7 @@ impl Membership {
         }
     }
 
-    fn send_probe(
+    pub(super) fn send_probe(
         &mut self,
         address: SocketAddr,
         key: &[u8; 32],
@@ -280,9 +307,10 @@ impl Membership {
         }
     }
 
+    /// Pings `node` under the key of this pair.
     pub fn ping_member(&mut self, node: NodeId) {
         if let Some(member) = self.members.get_mut(&node) {
-            member.last_ping_ms = self.clock_ms;
+            (member.last_ping_ms, member.is_key_required) = (self.clock_ms, true);
             self.send_to_member(node, self.build_ping(node));
         }
     }

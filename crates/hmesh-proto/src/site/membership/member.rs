@@ -7,6 +7,7 @@ use hmesh_identity::{Identity, NodeId};
 
 use super::probe::MemberStatus;
 use crate::timing::PROBE_INTERVAL_MS;
+use crate::wire::RosterSecret;
 
 /// Lifeguard's dynamic suspicion: the timeout falls from the longest to the shortest as
 /// independent accusers confirm it.
@@ -30,7 +31,7 @@ pub enum Liveness {
 pub enum Knowledge {
     /// This process has heard nothing of it, and takes it for dead.
     None,
-    /// Another member's word.
+    /// Another member's word, or an answer under the secret that came with it.
     Hearsay,
     /// It has answered this process, or failed to.
     FirstHand,
@@ -60,6 +61,10 @@ pub struct Member {
     pub identity: Option<Arc<Identity>>,
     /// The key of the probes exchanged with it. It is derived from `identity` for the first one.
     pub key: Option<[u8; 32]>,
+    /// The roster secret of the process with this `instance`.
+    pub roster_secret: Option<(u32, RosterSecret)>,
+    /// Whether this node has sent it a ping that needs `key`. From then on, no other answer counts.
+    pub is_key_required: bool,
     pub knowledge: Knowledge,
     /// The membership's revision at the last change of what the tree is told of it.
     pub revision: u64,
@@ -100,6 +105,8 @@ impl Member {
             observed: None,
             identity: None,
             key: None,
+            roster_secret: None,
+            is_key_required: false,
             knowledge: Knowledge::None,
             revision: 0,
             liveness: Liveness::Dead,
@@ -127,6 +134,17 @@ impl Member {
     /// Whether it answers this node's own probes.
     pub fn is_confirmed(&self) -> bool {
         self.is_responsive() && self.knowledge == Knowledge::FirstHand
+    }
+
+    /// Returns the roster secret of its present process.
+    pub fn get_roster_secret(&self) -> Option<RosterSecret> {
+        let (instance, secret) = self.roster_secret?;
+        (self.instances[0] == Some(instance)).then_some(secret)
+    }
+
+    /// Returns the secret with which it is probed, unless that takes `key`.
+    pub fn get_probe_secret(&self) -> Option<RosterSecret> {
+        (self.get_roster_secret()).filter(|_| self.key.is_none() && !self.is_key_required)
     }
 
     /// Whether only the periodic probe concerns it.

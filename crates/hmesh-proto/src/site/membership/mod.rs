@@ -20,6 +20,7 @@ mod holders;
 mod member;
 pub mod probe;
 mod roster;
+mod roster_pings;
 mod slowness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ use rand_chacha::ChaCha8Rng;
 pub use self::awareness::{MAX_SLACK_MS, SLACK_PER_DELAY};
 use self::member::{Liveness, Member};
 use self::probe::{Demotion, MemberStatus};
+use self::roster_pings::derive_roster_secret;
 pub use self::slowness::{Hold, MIN_LATENESS_MS};
 use crate::config::MeshConfig;
 use crate::placement::{REPLICA_COUNT, compute_role_key, count_delegates};
@@ -174,6 +176,7 @@ pub struct Membership {
     /// When `view` must next be recomputed.
     view_due_ms: i64,
     instance: u32,
+    roster_secret: crate::wire::RosterSecret,
     clock_ms: i64,
     unix_ms: i64,
     random: ChaCha8Rng,
@@ -231,6 +234,7 @@ impl Membership {
             slowness: Default::default(),
             view_due_ms: 0,
             instance: random.random(),
+            roster_secret: derive_roster_secret(&random),
             clock_ms: 0,
             unix_ms: 0,
             random,
@@ -397,7 +401,7 @@ impl Membership {
         }
         self.refresh_enrolment();
         silent.retain(|node| self.is_contact(*node, &self.members[node]));
-        silent.into_iter().for_each(|node| self.ping_member(node));
+        silent.into_iter().for_each(|node| self.probe_member(node));
     }
 
     fn verify_member(&self, certificate: &Certificate, trust: &mut Trust) -> Option<Arc<Identity>> {

@@ -61,6 +61,16 @@ pub enum ProbeKind {
     Refusal {
         nonce: u64,
     },
+    /// A ping that needs no key exchange. It and its answer are tagged with the receiver's roster secret.
+    RosterPing {
+        nonce: u64,
+        sent_ms: i64,
+    },
+    RosterAck {
+        nonce: u64,
+        sent_ms: i64,
+        status: MemberStatus,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -38,6 +38,7 @@ impl Membership {
             status: self.status,
             address: None,
             advertised: self.advertised,
+            roster_secret: Some(self.roster_secret),
         };
         let selected = (self.members.iter()).filter(|(node, member)| {
             member.is_responsive() && is_selected(**node, member.revision)
@@ -49,10 +50,16 @@ impl Membership {
                 status: member.status,
                 address: Some(member.address?),
                 advertised: member.advertised,
+                roster_secret: member.get_roster_secret(),
             })
         });
         let own = is_selected(own.node, self.own_revision).then_some(own);
         records.chain(own).collect()
+    }
+
+    /// Whether `node` is this node, or answers it under the key of this pair.
+    pub fn is_first_hand(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_none_or(Member::is_confirmed)
     }
 
     /// Merges the `records` that the member at `sender_address` has sent.
@@ -63,6 +70,16 @@ impl Membership {
             };
             let is_same_process = member.instances[0] == Some(record.instance);
             let address = record.address.unwrap_or(sender_address);
+            if let Some(secret) = record.roster_secret
+                && (member.roster_secret).is_none_or(|(instance, _)| instance != record.instance)
+                && (member.get_roster_secret().is_none() || record.address.is_none())
+            {
+                member.roster_secret = Some((record.instance, secret));
+                if is_same_process {
+                    self.revision += 1;
+                    member.revision = self.revision;
+                }
+            }
             if is_same_process
                 && member.is_responsive()
                 && record.status.version <= member.status.version
@@ -75,7 +92,13 @@ impl Membership {
                 Knowledge::FirstHand => false,
             };
             if !is_believed || member.is_unconfirmed {
-                self.ping_at_address(record.node, address);
+                match is_same_process
+                    && member.address == Some(address)
+                    && member.get_probe_secret().is_some()
+                {
+                    true => self.probe_member(record.node),
+                    false => self.ping_at_address(record.node, address),
+                }
                 continue;
             }
             self.is_member_list_changed |= member.status.budget_mib != record.status.budget_mib;
@@ -140,7 +163,7 @@ impl Membership {
         let contacts =
             (self.members.iter()).filter(|(node, member)| self.is_contact(**node, member));
         for node in Vec::from_iter(contacts.map(|(node, _)| *node)) {
-            self.ping_member(node);
+            self.probe_member(node);
         }
     }
 
@@ -148,7 +171,8 @@ impl Membership {
     pub fn check_hearsay(&mut self, nodes: &[NodeId]) {
         let is_unchecked = |node: &NodeId| {
             (self.members.get(node)).is_some_and(|member| {
-                member.knowledge == Knowledge::Hearsay && member.check.is_none()
+                member.knowledge == Knowledge::Hearsay
+                    && (member.check.is_none() || member.get_probe_secret().is_some())
             })
         };
         for node in Vec::from_iter(nodes.iter().copied().filter(is_unchecked).take(FANOUT)) {

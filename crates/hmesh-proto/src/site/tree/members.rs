@@ -6,8 +6,9 @@ use hmesh_api::ConnectionId;
 use hmesh_identity::NodeId;
 
 use crate::context::Context;
+use crate::link::is_dialled;
 use crate::site::replication::Replicator;
-use crate::wire::{Message, Purpose, SiteMessage};
+use crate::wire::{MemberRecord, Message, Purpose, SiteMessage};
 
 /// Sends each neighbour in the tree the records of the members that have changed.
 #[derive(Default)]
@@ -26,18 +27,19 @@ impl RosterRelay {
         for connection in replicator.find_inbound(context.identity.site, Purpose::Tree) {
             let sent_revision = self.revisions.insert(connection, revision).unwrap_or(0);
             if sent_revision < revision {
-                send_roster(context, connection, |_, changed| changed > sent_revision);
+                // A leaf has nearly all its hearsay from its parent.
+                let skips_hearsay = context.is_leaf() && is_dialled(connection);
+                let membership = &context.membership;
+                let records = membership.list_records(|node, changed| {
+                    changed > sent_revision && (!skips_hearsay || membership.is_first_hand(node))
+                });
+                send_roster(context, connection, records);
             }
         }
     }
 }
 
-fn send_roster(
-    context: &mut Context,
-    connection: ConnectionId,
-    is_selected: impl Fn(NodeId, u64) -> bool,
-) {
-    let records = context.membership.list_records(is_selected);
+fn send_roster(context: &mut Context, connection: ConnectionId, records: Vec<MemberRecord>) {
     if !records.is_empty() {
         (context.links).send(connection, Message::Site(SiteMessage::Roster(records)));
     }
@@ -123,7 +125,8 @@ pub fn handle_members_request(
     send_members(context, connection, is_unknown);
     // The requester has discarded their records, and will not contact them.
     if context.membership.needs_roster() {
-        send_roster(context, connection, |node, _| is_unknown(&node));
+        let records = context.membership.list_records(|node, _| is_unknown(&node));
+        send_roster(context, connection, records);
     }
 }
 
@@ -140,8 +143,8 @@ pub fn handle_addresses_request(
         silent.binary_search(node).is_ok()
     });
     if context.membership.needs_roster() && !silent.is_empty() {
-        send_roster(context, connection, |node, _| {
-            silent.binary_search(&node).is_ok()
-        });
+        let records =
+            (context.membership).list_records(|node, _| silent.binary_search(&node).is_ok());
+        send_roster(context, connection, records);
     }
 }
