@@ -263,7 +263,7 @@ impl Mesh {
         {
             self.feed_server.feed_verdict(
                 &mut self.context.links,
-                (site, episode.key.get_partition()),
+                (site, &episode),
                 entry,
                 priority,
             );

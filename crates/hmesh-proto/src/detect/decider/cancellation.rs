@@ -152,7 +152,16 @@ impl Decider {
                 .all(|proven| proven.origin.site == site);
             Some(verdict.decider.node) == server && !is_local
         };
-        match context.check_verdict(&bytes) {
+        let verdict = context.check_verdict(&bytes);
+        if let Some((verdict, summaries)) = verdict.as_ref().ok().zip(ring.get_summaries()) {
+            let needs_facts = !verdict.is_complete && !is_uncorroborated(verdict);
+            summaries.record_verdict(
+                (site, &verdict.body.get_episode()),
+                needs_facts,
+                context.clock_ms,
+            );
+        }
+        match verdict {
             Err(_) => context.count_drop("verdict_false"),
             Ok(verdict) if is_uncorroborated(&verdict) => {}
             Ok(verdict) => {

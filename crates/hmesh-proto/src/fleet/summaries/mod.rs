@@ -22,6 +22,8 @@ pub use self::owner::{Delivery, SummaryOwner};
 pub use self::server::SummaryServer;
 #[cfg(test)]
 pub use self::update_queue::UpdateQueue;
+#[cfg(test)]
+pub use self::watches::Watches;
 
 use hmesh_correlate::get_day;
 

@@ -202,6 +202,9 @@ impl SummaryOwner {
         let is_changed = !(ranks.clone().map(|rank| rank.0)).eq(self.ranks.keys().copied());
         if is_changed || !(ranks.clone().map(|rank| rank.1)).eq(self.ranks.values().copied()) {
             let former = std::mem::replace(&mut self.ranks, ranks.collect());
+            (self.watches).promote_watches(|episode| {
+                self.ranks.get(&episode.key.get_partition()) == Some(&0)
+            });
             if !(self.ranks.keys()).all(|partition| former.contains_key(partition)) {
                 self.acquired_ms = context.clock_ms;
                 (self.feeds.values_mut())
@@ -430,16 +433,24 @@ impl SummaryOwner {
                 false => Priority::Backlog,
             },
         };
-        if evaluation != Evaluation::Deferred && !self.watches.has_room(&episode, &selector) {
+        let rank = *self.ranks.get(&episode.key.get_partition())?;
+        if evaluation != Evaluation::Deferred
+            && !self.watches.has_room(&episode, &selector, rank > 0)
+        {
             self.table.defer_episode(&episode);
             return None;
         }
         // Most episodes of stored records are decided, which another site's list may be about to show.
-        let wait_ms = *self.ranks.get(&episode.key.get_partition())? as i64 * RANK_WAIT_MS
+        let wait_ms = rank as i64 * RANK_WAIT_MS
             + i64::from(feeds.len() == 1) * SINGLE_SITE_WAIT_MS
             + i64::from(awaits_claims) * VERDICT_TRANSIT_MS;
         let sites = self.list_feed_sites(&feeds).into_iter();
-        (self.watches).add_candidate((episode, selector), sites, (context.clock_ms, wait_ms));
+        (self.watches).add_candidate(
+            (episode, selector),
+            sites,
+            (context.clock_ms, wait_ms),
+            rank > 0,
+        );
         Some(())
     }
 
@@ -477,6 +488,16 @@ impl SummaryOwner {
     pub fn poll_timeout(&self) -> Option<i64> {
         let has_requests = !self.watches.requests.is_empty();
         (has_requests.then_some(i64::MIN)).or(self.watches.poll_timeout())
+    }
+
+    /// See [`Watches::record_verdict`].
+    pub fn record_verdict(
+        &mut self,
+        verdict: (SiteId, &Episode),
+        needs_facts: bool,
+        clock_ms: i64,
+    ) {
+        self.watches.record_verdict(verdict, needs_facts, clock_ms);
     }
 
     /// Ends the watch of an episode whose verdict this node has checked or written.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{
-    CounterId, Fact, PARTITION_BITS, PARTITION_COUNT, SummaryPlan, SummaryUpdate, VALID_TIMES_MS,
-    split_postings,
+    CounterId, Episode, Fact, PARTITION_BITS, PARTITION_COUNT, SummaryPlan, SummaryUpdate,
+    VALID_TIMES_MS, split_postings,
 };
 use hmesh_identity::SiteId;
 use smallvec::SmallVec;
@@ -286,26 +286,29 @@ impl SummaryServer {
         }
     }
 
-    /// Sends a new verdict of `site` to the owners of `partition`, so that they need not decide.
+    /// Sends a new verdict of `site` to the owners of its `episode`, so that they need not decide. A link
+    /// without room gets only the claim.
     pub fn feed_verdict(
         &self,
         links: &mut Links,
-        (site, partition): (SiteId, u16),
+        (site, episode): (SiteId, &Episode),
         verdict: &[u8],
         priority: Priority,
     ) {
-        for (connection, feed) in self
+        let feeds = self
             .sites
             .get(&site)
-            .iter()
-            .flat_map(|served| &served.feeds)
-        {
-            if feed.has_partition(partition) && has_window(links, *connection, priority) {
-                feed.send_reply(
-                    links,
-                    SummaryReply::Verdict(priority, verdict.to_vec().into()),
-                );
-            }
+            .into_iter()
+            .flat_map(|served| &served.feeds);
+        let partition = episode.key.get_partition();
+        for (connection, feed) in feeds.filter(|(_, feed)| feed.has_partition(partition)) {
+            let reply = match has_window(links, *connection, priority) {
+                true => SummaryReply::Verdict(priority, verdict.to_vec().into()),
+                false => {
+                    SummaryReply::Decided(Vec::from_iter(episode.get_id().first_chunk().copied()))
+                }
+            };
+            feed.send_reply(links, reply);
         }
     }
 

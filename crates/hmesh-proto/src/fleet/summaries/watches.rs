@@ -25,6 +25,12 @@ const MAX_UNANSWERED_WATCHES: usize = 256;
 /// At the limit of started watches, another waits this long for room. It then starts anyway, because the
 /// others may wait for a site that is cut off.
 const ROOM_TIMEOUT_MS: i64 = 60_000;
+/// In a *storm*, this many verdicts of one rule arrive in each [`STORM_PERIOD_MS`]. The first owners then
+/// lag by more than the wait by rank, and the others would repeat their work in the same order. So those
+/// start no watch of the rule until the storm ends, or for [`MAX_STORM_WAIT_MS`].
+const STORM_VERDICT_COUNT: usize = 32;
+const STORM_PERIOD_MS: i64 = 2000;
+const MAX_STORM_WAIT_MS: i64 = 30_000;
 /// A rule with less than this share of the limit of started watches does not wait for room.
 const RESERVED_SHARE_DIVISOR: usize = 64;
 /// From an eighth of the limit on, a watch is suspended after this long without a fact.
@@ -58,6 +64,8 @@ pub struct Watch {
     selector: KeySelector,
     /// The sites that may have evidence.
     pub sites: BTreeMap<SiteId, SiteProgress>,
+    /// Whether another owner ranks first.
+    is_standby: bool,
     created_ms: i64,
     /// When a summary or a new fact last changed the candidate.
     pub changed_ms: i64,
@@ -79,21 +87,41 @@ impl Watch {
     }
 }
 
-/// The deadlines and ids of the watches of one rule and priority.
+/// The deadlines and ids of the watches of one rule and priority, at the first or at the other ranks.
 #[derive(Default)]
 struct Queue {
     scheduled: BTreeSet<(i64, u64)>,
     unanswered: BTreeSet<(i64, u64)>,
     /// The watches that have left `scheduled`.
     started_count: usize,
+    /// The start of a period of [`STORM_PERIOD_MS`], and the verdicts that have arrived in it.
+    verdict_period: (i64, usize),
+    /// The end of a storm, unless further verdicts arrive.
+    storm_end_ms: i64,
 }
 
 impl Queue {
+    fn record_verdict(&mut self, clock_ms: i64) {
+        let (start_ms, count) = &mut self.verdict_period;
+        if clock_ms - *start_ms >= STORM_PERIOD_MS {
+            (*start_ms, *count) = (clock_ms, 0);
+        }
+        *count += 1;
+        if *count >= STORM_VERDICT_COUNT {
+            self.storm_end_ms = clock_ms + STORM_PERIOD_MS;
+        }
+    }
+
     /// Returns the next deadline, and its watch. A scheduled one waits `delay_ms` longer.
     fn find_next(&self, delay_ms: i64) -> Option<(i64, u64)> {
         let scheduled = (self.scheduled.first())
             .filter(|_| self.unanswered.len() < MAX_UNANSWERED_WATCHES)
-            .map(|(due_ms, id)| (due_ms.saturating_add(delay_ms), *id));
+            .map(|(due_ms, id)| {
+                let storm_end_ms = self
+                    .storm_end_ms
+                    .min(due_ms.saturating_add(MAX_STORM_WAIT_MS));
+                (due_ms.saturating_add(delay_ms).max(storm_end_ms), *id)
+            });
         (self
             .unanswered
             .first()
@@ -106,14 +134,12 @@ impl Queue {
 
 /// Neither a storm of one rule nor a handoff delays the other watches.
 #[derive(Default)]
-struct Queues(BTreeMap<(usize, RuleId), Queue>);
+struct Queues(BTreeMap<(usize, RuleId, bool), Queue>);
 
 impl Queues {
-    fn get_queue(&mut self, selector: &KeySelector) -> &mut Queue {
-        (self
-            .0
-            .entry((selector.priority as usize, selector.key.rule)))
-        .or_default()
+    fn get_queue(&mut self, selector: &KeySelector, is_standby: bool) -> &mut Queue {
+        let key = (selector.priority as usize, selector.key.rule, is_standby);
+        self.0.entry(key).or_default()
     }
 
     fn count_started(&self) -> usize {
@@ -130,7 +156,7 @@ impl Queues {
     }
 
     fn get_set(&mut self, watch: &Watch) -> Option<&mut BTreeSet<(i64, u64)>> {
-        let queue = self.get_queue(&watch.selector);
+        let queue = self.get_queue(&watch.selector, watch.is_standby);
         match watch.stage {
             Stage::Scheduled => Some(&mut queue.scheduled),
             Stage::AwaitingVerdicts(_) | Stage::AwaitingFirstPage => Some(&mut queue.unanswered),
@@ -139,8 +165,8 @@ impl Queues {
     }
 
     fn remove_watch(&mut self, watch: &Watch) {
-        self.get_queue(&watch.selector).started_count -=
-            usize::from(watch.stage != Stage::Scheduled);
+        self.get_queue(&watch.selector, watch.is_standby)
+            .started_count -= usize::from(watch.stage != Stage::Scheduled);
         if let Some(set) = self.get_set(watch) {
             set.remove(&(watch.deadline_ms, watch.id));
         }
@@ -149,7 +175,8 @@ impl Queues {
     fn set_stage(&mut self, watch: &mut Watch, stage: Stage, deadline_ms: i64) {
         self.remove_watch(watch);
         (watch.stage, watch.deadline_ms) = (stage, deadline_ms);
-        self.get_queue(&watch.selector).started_count += usize::from(stage != Stage::Scheduled);
+        self.get_queue(&watch.selector, watch.is_standby)
+            .started_count += usize::from(stage != Stage::Scheduled);
         if let Some(set) = self.get_set(watch) {
             set.insert((deadline_ms, watch.id));
         }
@@ -186,8 +213,13 @@ impl Watches {
     }
 
     /// Whether the queue of `selector` takes another watch, or `episode` has one.
-    pub fn has_room(&mut self, episode: &Episode, selector: &KeySelector) -> bool {
-        self.queues.get_queue(selector).scheduled.len() < self.max_count
+    pub fn has_room(
+        &mut self,
+        episode: &Episode,
+        selector: &KeySelector,
+        is_standby: bool,
+    ) -> bool {
+        self.queues.get_queue(selector, is_standby).scheduled.len() < self.max_count
             || self.watches.contains_key(episode)
     }
 
@@ -274,6 +306,7 @@ impl Watches {
         (episode, selector): (Episode, KeySelector),
         sites: impl Iterator<Item = SiteId>,
         (clock_ms, wait_ms): (i64, i64),
+        is_standby: bool,
     ) {
         let priority = selector.priority;
         let watch = self.watches.entry(episode).or_insert_with_key(|episode| {
@@ -283,6 +316,7 @@ impl Watches {
                 id: self.last_id,
                 selector,
                 sites: BTreeMap::new(),
+                is_standby,
                 created_ms: clock_ms,
                 changed_ms: clock_ms,
                 page_ms: clock_ms,
@@ -304,6 +338,46 @@ impl Watches {
             }
             let due_ms = watch.deadline_ms.min(watch.created_ms + wait_ms);
             self.queues.set_stage(watch, Stage::Scheduled, due_ms);
+        }
+    }
+
+    /// Notes that `site` has sent a verdict of `episode`. If that `needs_facts` to be checked, a watch that has
+    /// yet to start asks for it again, because only the latest of such verdicts are kept.
+    pub fn record_verdict(
+        &mut self,
+        (site, episode): (SiteId, &Episode),
+        needs_facts: bool,
+        clock_ms: i64,
+    ) {
+        let stage = self.watches.get(episode).map(|watch| watch.stage);
+        // An answer to a request shows no progress of another owner.
+        if matches!(stage, Some(Stage::AwaitingVerdicts(_))) {
+            return;
+        }
+        for priority in [Priority::Live, Priority::Backlog] {
+            if let Some(queue) =
+                (self.queues.0).get_mut(&(priority as usize, episode.key.rule, true))
+            {
+                queue.record_verdict(clock_ms);
+            }
+        }
+        if needs_facts && stage == Some(Stage::Scheduled) {
+            self.add_claims(
+                site,
+                Vec::from_iter(episode.get_id().first_chunk().copied()),
+            );
+        }
+    }
+
+    /// Ends the wait as a standby of the watches for which this owner `is_first` now.
+    pub fn promote_watches(&mut self, is_first: impl Fn(&Episode) -> bool) {
+        for (episode, watch) in &mut self.watches {
+            if watch.is_standby && watch.stage == Stage::Scheduled && is_first(episode) {
+                self.queues.remove_watch(watch);
+                watch.is_standby = false;
+                self.queues
+                    .set_stage(watch, Stage::Scheduled, watch.deadline_ms);
+            }
         }
     }
 
