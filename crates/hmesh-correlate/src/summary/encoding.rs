@@ -39,11 +39,18 @@ fn put_varint(mut number: u64, output: &mut Vec<u8>) {
     output.push(number as u8);
 }
 
+/// Postcard's decoder is not inlined here, and took 6% of an owner's time.
 #[inline]
 fn take_varint(input: &mut &[u8]) -> Option<u64> {
-    let number;
-    (number, *input) = postcard::take_from_bytes(input).ok()?;
-    Some(number)
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *input.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
 }
 
 /// Appends the body of the sorted `entries`.
