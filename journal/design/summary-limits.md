@@ -58,3 +58,44 @@ The fleet's watchlist, and the choice of the sites to ask for copies, read the o
   Letting the console fetch would have needed no state at owners, but a node's own watchlist would have lost the keys across sites.
 - **Copies.** The owner asks every site whose summaries have the key in the events' windows, unless a watch has loaded it. That is more requests than before, when it knew which site had a copy.
 - The comparison of floods and the audit of copies needed nothing: they start from an episode whose condition holds, which is watched.
+
+## Measurements on real processes
+
+All are single runs without link-time optimization, on 32 cores with a load average of 40 to 190. Counts and CPU times mean more than wall times.
+
+**A flood.** One of two one-node ports got 3 million distinct addresses in 76 s, between the halves of 200 password sprays. All sprays alerted, and 75 probes took at most 0.4 s. The anonymous memory of the other port, an owner and
+mirror, was 347, 491 and 464 MB after 1, 2 and 3 million; that of the flooded one 512, 677 and 644 MB. The limits of 256 and 128 MiB are estimates, and omit the site's own engine. The run without limits was not made.
+
+**Bytes.** Five ports of three nodes and two vessels, with 5,600 matching events a second, sent 320 bytes for each to other sites from empty disks, and 263 after a history of 2 million. The goal of 60 is missed.
+A temporary counter of messages split the first run:
+
+| messages | bytes for each matching event |
+| --- | --- |
+| proofs | 99 |
+| logs to mirrors, with their verdicts | 53 |
+| lookups and their answers | 35 |
+| verdicts to consoles and owners | 28 |
+| summaries | 22 |
+| facts of watches | 3 |
+
+So the ring's feeds are no longer the cost. Half is paid for each alert, about 120 kB, and that run had one alert for 730 events because its busy addresses were all new. A `noisy_address` alert has 50 events in 50 chunks, and an alert caused 14 proof messages.
+
+**A handoff.** A restarted owner decided 215,000 records in 5.2 s with 4.0 s of CPU, and in another fleet 461,000 in 23 s with 8.9 s. That includes its restart as a holder. At that rate 3 million take a minute, against a goal of 10 s.
+The profile is flat, with 6% in the decoding of varints, which is now inlined. Each run also fetched about as many facts as records, 220 for a watch: a sampled verdict is checked against all facts of its window.
+Stopping at the verdict's own times is the next step.
+
+## Storms across sites
+
+Two ports of three nodes got episodes of 50 events at once. Each episode had 2.2 to 2.7 verdicts, because the first owners lagged by seconds and the others wait 300 ms a rank.
+
+| standby owners | episodes | verdicts | CPU of all nodes, s | sent to other sites, MB | listed after, s | another rule's alerts over 5 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| wait by rank | 15,000 | 33,279 | 243 | 1,094 | 119 | 46 of 115 |
+| also wait while 256 watches are queued and verdicts arrive (beside the first row) | 15,000 | 39,334 | 268 | 1,523 | 107 | 15 of 112 |
+| wait by rank | 15,000 | 27,276 | 189 | 1,080 | 189 | 19 of 187 |
+| **wait while verdicts arrive** (beside the row above) | 15,000 | 23,755 | 209 | 974 | 162 | 55 of 163 |
+| as the second row | 8,000 | 21,664 | 141 | 880 | 71 | 9 of 70 |
+| **wait while verdicts arrive** (beside the row above) | 8,000 | 9,763 | 73 | 368 | 51 | 0 of 55 |
+
+The first attempt never took effect: at 200 episodes a second, a wait of 300 ms queues only 60. The rate of verdicts alone is the right signal. In the second pair the host was so slow that links failed, and in several runs one port
+owned few partitions, so the pairs are noisy. The gain needs a rerun on an idle machine, and 100,000 episodes were not run.

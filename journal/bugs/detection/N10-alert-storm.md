@@ -4,7 +4,7 @@
 - Found by: a tester of overload, a model
 - Test: `crates/hmesh-proto/src/tests/storms.rs`: `a_storm_s_unacknowledged_verdicts_leave_room_for_another_rule`, `the_standbys_of_a_storm_search_for_few_witnesses`, `a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died`; `crates/hmesh-proto/src/detect/decider/candidate.rs`: `started_candidates_go_first_and_limit_only_the_starts_of_their_rule`; `tests/system/storm.rs`: `a_storm_of_alerts_ashore_delays_no_alert_of_another_rule`
 - Cost: in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts
-- Remaining: in [a storm of 100,000 episodes](../../design/entity-records.md#storms) on a saturated host, 42 of another rule's 335 alerts took over 5 s, for an unknown reason. A waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all. The console still checks every verdict of a known episode, and writes incidents one at a time
+- Remaining: in [a storm of 100,000 episodes](../../design/entity-records.md#storms) on a saturated host, 42 of another rule's 335 alerts took over 5 s, for an unknown reason. A waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all. The console still checks every verdict of a known episode, and writes incidents one at a time. Standby ring owners now [wait during a storm](../../design/summary-limits.md#storms-across-sites); 100,000 episodes have not been run since
 
 Every node searched for every candidate's witness and then held it while it waited for its turn, behind all the candidates that had yet to start.
 
