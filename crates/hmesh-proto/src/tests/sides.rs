@@ -140,3 +140,28 @@ fn an_owner_takes_the_feed_of_a_site_without_a_complete_holder_from_its_mirror()
     fleet.submit_events(6, &key, 2..3);
     fleet.expect_alert(&key, 1000);
 }
+
+#[test]
+fn a_third_stand_in_loads_the_keys_of_two_that_fail() {
+    let mut fleet = Fleet::start_with_leaves(&[("port", 8)]);
+    let keys = Vec::from_iter((0..12).map(|index| build_key(SMALL_RULE, &format!("user-{index}"))));
+    keys.iter()
+        .for_each(|key| fleet.submit_events(6, key, 0..2));
+    stop_archives(&mut fleet);
+    for host in [3, 4] {
+        fleet.add_filter(host, |_, payload| {
+            !matches!(
+                payload,
+                Payload::Message(Message::Site(SiteMessage::RequestHistory(_)))
+            )
+        });
+    }
+    fleet.run_for(3000);
+    keys.iter()
+        .for_each(|key| fleet.submit_events(7, key, 2..3));
+    fleet.run_for(100);
+    [3, 4].into_iter().for_each(|host| fleet.stop_host(host));
+    fleet.run_until(4900, |fleet| {
+        keys.iter().all(|key| fleet.has_verified_alert(5, key))
+    });
+}

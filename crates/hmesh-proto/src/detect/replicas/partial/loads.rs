@@ -13,8 +13,8 @@ const SMALL_LOAD_FACTS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LoadId {
-    /// 0 if this node is the key's first decider, and 1 otherwise. Each stand-in loads its own keys
-    /// first, so three of them have three times the capacity, and none depends on another.
+    /// 0 if this node is the key's first decider, and 1 if it is the second. Each stand-in loads its own
+    /// keys first, so three of them have three times the capacity, and none depends on another.
     class: usize,
     index: u64,
 }

@@ -4,8 +4,8 @@
 //! holder keeps a *partial replica* in its site's index:
 //!
 //! 1. Each member says which of its entries a complete holder has evaluated. The others are *new*.
-//! 2. For each key and window with a new entry, the holder asks every member for its own facts, newest
-//!    first and in growing pages, and indexes them. They are unsigned, so they can only start a search.
+//! 2. For each key and window with a new entry, its first two deciders ask every member for its own facts,
+//!    newest first and in growing pages, and index them. They are unsigned, so they can only start a search.
 //! 3. When the decider has found a witness, the holder fetches the chunks of its entries into the logs.
 //!    The decision then goes on as at any holder.
 //!
@@ -35,6 +35,11 @@ use crate::wire::{
     Decoder, HistoryPage, HistoryPageEnd, HistoryReply, HistoryRequest, Message, SiteMessage,
 };
 
+/// With two, the failure of one delays no load. Each further one would cost every member as much again.
+const LOADING_DECIDER_COUNT: usize = 2;
+/// Exceeds the time in which a node notices that the deciders before it have failed.
+const SKIPPED_LIFETIME_MS: i64 = 10_000;
+const MAX_SKIPPED_EPISODES: usize = 1 << 17;
 /// The first pages of one load have about this many facts together.
 const FIRST_PAGES_FACTS: usize = 256;
 const MAX_FIRST_PAGE_FACTS: usize = 16;
@@ -169,6 +174,12 @@ struct Client {
     /// The new entries that had arrived before their origin's first reply.
     unscanned: ReverseScan,
     loads: LoadTable,
+    /// The episodes with a new event that other deciders load, in two generations, the newer first.
+    skipped: [BTreeSet<Episode>; 2],
+    /// When the older generation is dropped.
+    skipped_until_ms: i64,
+    /// The deciders under which they were skipped.
+    deciders: Vec<NodeId>,
     /// When each chunk was requested, and whether its member has looked for it.
     requested_chunks: BTreeMap<ChunkId, (i64, bool)>,
     next_old_chunk_ms: i64,
@@ -214,13 +225,39 @@ impl Client {
                 continue;
             }
             let episode = rule.get_episode(key, contribution.time_ms);
-            if !self.loads.has_load(&episode) {
-                let deciders = context.membership.view.rank_deciders(key.get_hash());
-                let is_first_decider = deciders.first() == Some(&context.identity.node);
-                self.loads.add_load(episode, is_first_decider);
-                self.schedule_requests(context.clock_ms);
+            if !self.loads.has_load(&episode) && !self.skipped[0].contains(&episode) {
+                self.add_load(context, episode);
             }
         }
+    }
+
+    /// Starts the load of `episode` if this node is one of its first two deciders.
+    fn add_load(&mut self, context: &Context, episode: Episode) {
+        let deciders = (context.membership.view).rank_deciders(episode.key.get_hash());
+        let mut first_deciders = deciders.iter().take(LOADING_DECIDER_COUNT);
+        if let Some(rank) = first_deciders.position(|node| *node == context.identity.node) {
+            self.loads.add_load(episode, rank == 0);
+            self.schedule_requests(context.clock_ms);
+        } else if self.skipped[0].len() < MAX_SKIPPED_EPISODES {
+            self.skipped[0].insert(episode);
+        }
+    }
+
+    /// Ranks the skipped episodes again if the deciders have changed, and forgets the old ones.
+    fn review_skipped(&mut self, context: &Context) {
+        let deciders = context.membership.view.rank_deciders(0);
+        if std::mem::replace(&mut self.deciders, deciders) != self.deciders {
+            for episode in std::mem::take(&mut self.skipped).into_iter().flatten() {
+                if !self.loads.has_load(&episode) {
+                    self.add_load(context, episode);
+                }
+            }
+        } else if context.clock_ms < self.skipped_until_ms {
+            return;
+        } else {
+            self.skipped[1] = std::mem::take(&mut self.skipped[0]);
+        }
+        self.skipped_until_ms = context.clock_ms + SKIPPED_LIFETIME_MS + context.links.slack_ms;
     }
 
     /// Keeps a link to each responsive member.
@@ -437,6 +474,7 @@ impl Replicas {
             );
             client
         });
+        client.review_skipped(context);
         client.reconcile_members(context);
     }
 
