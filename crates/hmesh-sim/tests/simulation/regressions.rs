@@ -2,7 +2,8 @@
 
 use hmesh_sim::scenarios::{Feature, generate_random};
 use hmesh_sim::{
-    Action, CutDirection, Event, Fault, HostIndex, RuleKind, Scenario, Topology, run_scenario,
+    Action, CutDirection, Event, Fault, HostFault, HostIndex, RuleKind, Scenario, Target, Topology,
+    run_scenario,
 };
 
 /// Sends five events of time 0, which together are exactly one episode, each to one of `nodes`.
@@ -44,4 +45,49 @@ fn an_alert_whose_pack_is_lost_is_listed_as_unverified() {
 fn an_owner_with_a_short_retention_period_breaks_no_promise() {
     let scenario = generate_random(5037, Feature::list_without_leaves());
     assert_eq!(run_scenario(&scenario).violations, []);
+}
+
+/// Node 1 has all five events, and the chunk with the first two expires during an outage. Node 2's copies of
+/// those stay, because later events keep its chunk.
+#[test]
+#[should_panic(expected = "a copy of an expired event counts")]
+fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
+    use RuleKind::{Capped, EventCount, Nested, RiskScore, ValueCount, ValueSum};
+    let mut scenario = Scenario::new(0, Topology::new(&[1], &[2]));
+    scenario.omitted_rules = &[RiskScore, ValueCount, ValueSum, Capped, Nested];
+    (scenario.topology.retentions_ms, scenario.queries_scores) = (vec![60_000; 4], false);
+    scenario.add_fault(
+        20_000,
+        400_000,
+        Fault::Cut([1, 2].into(), CutDirection::Both),
+    );
+    let step = HostFault::ClockOffset {
+        offset_ms: -1_500_000,
+    };
+    scenario.add_fault(100_000, 360_000, Fault::Host(Target::Host(0), step));
+    let mut send = |node, sent_ms, time_ms, entity, id| {
+        let (rule, step, value, host) = (EventCount, 0, 0, Default::default());
+        let event = Event {
+            rule,
+            entity,
+            time_ms,
+            id,
+            step,
+            value,
+            host,
+        };
+        (scenario.actions).push((sent_ms, Action::Send(node, vec![event])));
+    };
+    (100..162).for_each(|entity| send(1, 29_000, 29_000, entity, 0));
+    (0..5).for_each(|id| send(1, 30_000 + id as i64, 30_000, 1, id));
+    (0..2).for_each(|id| send(2, 31_000, 30_000, 1, id));
+    for time_ms in (40_000..430_000).step_by(20_000) {
+        (1..=2).for_each(|node| send(node, time_ms, time_ms, time_ms as u32, 0));
+    }
+    let mut violations = run_scenario(&scenario).violations;
+    violations.retain(|violation| violation.promise == "P1");
+    assert!(
+        violations.is_empty(),
+        "a copy of an expired event counts: {violations:?}"
+    );
 }
