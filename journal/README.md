@@ -22,6 +22,7 @@
 |  | [entity-records](design/entity-records.md) | one record for each entity, at a cost that does not grow with age |
 |  | [ring-and-handoff](design/ring-and-handoff.md) | owners, proofs and settlement |
 |  | [summaries](design/summaries.md) | a ring that exchanges counters, in shadow mode |
+|  | [sides-without-holders](design/sides-without-holders.md) | leaves detect from their old evidence, without a copy of it |
 |  | [aged-fleet](design/aged-fleet.md) | a new owner of a long history |
 |  | [alert-storms](design/alert-storms.md) | a storm of one rule delays no other |
 |  | [misbehaving-peers](design/misbehaving-peers.md) | what one compromised node can do |

@@ -17,3 +17,7 @@
 
 Bursts of true episodes on one vessel dominated the one seed that was traced (58). Seed 20 shows two successive waits for copies in a one-way cut.
 Whether hearsay about members adds to the delay of `large` was not determined.
+
+With leaves, the p99 near a fault was 6.3 s in 400 default seeds, and 3.9 s in 200 seeds with 15 of the features, `holder-loss` among them. Ten late alerts were traced, and all but one ([N151](N151-verdicts-wait-on-a-thin-link.md))
+were by node and awaited copies. In several, an optional step to another site or an owner was extended, because its link flapped or was cut in one direction, or the peer had just restarted.
+In one, a required step waited until the report of a site that had died was stale. Both waits prevent false alerts, so neither is shortened.

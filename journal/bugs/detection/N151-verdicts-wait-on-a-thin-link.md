@@ -1,0 +1,10 @@
+# N151: a port's verdicts took 27 s to reach the console over a thin link
+- Class: P
+- State: open
+- Found by: the simulator, default seed 139 of a build shortly before a784b4a7, which numbers its features differently, with and without leaves
+- Test: none
+- Cost: none, since nothing has changed
+- Remaining: alerts of a shore site whose link carries 256 kbit/s can miss P2 at the console. They are listed in the site at once
+
+The site decided within 30 ms. Its link was thin, a mirror's disk was full, and the seed has a burst of copies. What filled the link is not established.
+Without leaves, the same seed also served one false alert by node, which is not traced either.
