@@ -429,6 +429,7 @@ impl Mesh {
                 &mut self.context,
                 &mut self.replicas,
                 &mut self.replicator,
+                &self.feed_server,
             );
             self.tree
                 .reconcile_tree(&mut self.context, &self.replicas, &mut self.replicator);
@@ -607,9 +608,10 @@ impl Mesh {
                         replicas,
                         replicator,
                         retention,
+                        feed_server,
                         ..
                     } = self;
-                    retention.reconcile_floor(context, replicas, replicator);
+                    retention.reconcile_floor(context, replicas, replicator, feed_server);
                     retention.expire_data(context, replicas, replicator);
                     // An index removes its files only after a commit.
                     self.handle_timer(Timer::Checkpoint);

@@ -293,9 +293,10 @@ impl Backpressure {
         let candidates = rank_nodes(own_node.0, others);
         for (node, peer) in &mut window.peers {
             if peer.unanswered_since_ms.is_some() {
-                let links = context
-                    .links
-                    .find_links(|_, identity| identity.node == *node);
+                // A handshake alone is no sign of life: the transport of a stuck process completes it.
+                let links = (context.links).find_links(|link, identity| {
+                    identity.node == *node && link.control_hash.is_some()
+                });
                 let times_ms = links
                     .iter()
                     .filter_map(|link| Some(context.links.get(*link)?.last_received_ms));

@@ -100,10 +100,17 @@ pub(super) fn exchange_logs(
     replicator: &mut Replicator,
     archive: NodeId,
 ) -> bool {
-    let Some(connection) = require_member_link(context, archive) else {
+    let site = context.identity.site;
+    // A second subscription with a child would bring its backlog twice.
+    let child = (replicator.find_inbound(site, Purpose::Tree).into_iter()).find(|connection| {
+        context.config.has_leaves
+            && !crate::link::is_dialled(*connection)
+            && (context.links.get_peer(*connection)).is_some_and(|peer| peer.node == archive)
+    });
+    let Some(connection) = child.or_else(|| require_member_link(context, archive)) else {
         return false;
     };
-    let key = (context.identity.site, connection);
+    let key = (site, connection);
     replicator.require_subscription(context, key, Purpose::Tree);
     (replicator.get_inbound(&key)).is_some_and(|inbound| inbound.is_caught_up())
         && (replicator.get_outbound(&key))

@@ -67,7 +67,7 @@ impl ExtentSelector {
         clock_ms < self.role_end_ms
     }
 
-    fn select_extent(&mut self, context: &Context) -> Extent {
+    fn select_extent(&mut self, context: &Context, has_feeds: bool) -> Extent {
         let (membership, clock_ms) = (&context.membership, context.clock_ms);
         let has_role =
             membership.is_ready() && (membership.is_archive() || serves_history(context));
@@ -81,7 +81,7 @@ impl ExtentSelector {
         }
         if membership.is_archive() || is_role_lasting || self.is_lingering(clock_ms) {
             Extent::WholeSite
-        } else if get_role_index(context) < REPLICA_COUNT || serves_history(context) {
+        } else if get_role_index(context) < REPLICA_COUNT || serves_history(context) || has_feeds {
             Extent::Unarchived
         } else {
             Extent::OwnLogs
@@ -123,13 +123,15 @@ impl ExtentSelector {
     }
 
     /// Applies the extent that this node's roles need, and copies the history if that includes it.
+    /// `has_feeds` says whether a ring owner still takes the site's summaries from this node.
     pub fn reconcile_extent(
         &mut self,
         context: &mut Context,
         replicas: &Replicas,
         replicator: &mut Replicator,
+        has_feeds: bool,
     ) {
-        let extent = self.select_extent(context);
+        let extent = self.select_extent(context, has_feeds);
         if std::mem::replace(&mut context.logs.history.extent, extent) != extent {
             tracing::debug!(
                 ?extent,

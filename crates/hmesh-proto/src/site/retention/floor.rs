@@ -271,6 +271,7 @@ impl Floor {
         context: &mut Context,
         replicas: &mut Replicas,
         replicator: &mut Replicator,
+        has_feeds: bool,
     ) {
         let floor_ms = self.choose_floor_ms(context, replicas);
         let floor_ms = floor_ms.min(self.update_cut_floor(context));
@@ -300,7 +301,8 @@ impl Floor {
             replicator.restart_subscriptions(context);
         }
         if context.config.has_leaves {
-            self.extent.reconcile_extent(context, replicas, replicator);
+            self.extent
+                .reconcile_extent(context, replicas, replicator, has_feeds);
         }
         for connection in neighbours {
             context.announce_filter(connection);

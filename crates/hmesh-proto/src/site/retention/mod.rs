@@ -27,6 +27,7 @@ use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
 use crate::detect::replicas::Replicas;
 use crate::fleet::directory::is_shore_node;
 use crate::fleet::ring::RingOwner;
+use crate::fleet::summaries::SummaryServer;
 use crate::log::Coverage;
 use crate::routing::{list_other_archives, serves_history};
 use crate::site::replication::{EXPIRED_STATE_NAME, Replicator, review_partial_expiries};
@@ -205,10 +206,13 @@ impl Retention {
         context: &mut Context,
         replicas: &mut Replicas,
         replicator: &mut Replicator,
+        feed_server: &SummaryServer,
     ) {
         self.apply_longer_retention(context, replicas, replicator);
         review_partial_expiries(context);
-        self.floor.reconcile_floor(context, replicas, replicator);
+        let has_feeds = (feed_server.iter_site_feeds(context.identity.site).next()).is_some();
+        self.floor
+            .reconcile_floor(context, replicas, replicator, has_feeds);
         self.release.reconcile_role(context, replicas);
         if context.membership.is_ready() {
             self.was_limited |= self.floor.is_limited(context);
