@@ -169,7 +169,6 @@ impl Cluster {
         MeshConfig {
             peers: peers.collect(),
             sites: sites.collect(),
-            has_leaves: std::env::var_os("HMESH_LEAVES").is_some(),
             ..MeshConfig::default()
         }
     }

@@ -66,9 +66,6 @@ pub struct MeshConfig {
     /// Whether this process has outputs. It then needs its site's alerts even as a leaf, and its peers' announcements.
     #[serde(skip)]
     pub has_outputs: bool,
-    /// Whether only a site's holders store its evidence. It is off until the simulator passes with it.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub has_leaves: bool,
     /// The number of archives in a site, at least three. All nodes of a site need the same value. Tests
     /// lower it, so that small sites have leaves.
     #[serde(skip_serializing_if = "is_default_archive_count")]
@@ -89,7 +86,6 @@ impl Default for MeshConfig {
             disk_budget_mib: None,
             uplink_signature_interval_ms: 8000,
             has_outputs: false,
-            has_leaves: false,
             archive_count: DEFAULT_ARCHIVE_COUNT,
             summary_memory_mib: DEFAULT_SUMMARY_MEMORY_MIB,
         }

@@ -6,7 +6,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Owners per ring partition, and sites that hold the logs of a site ashore.
 pub const REPLICA_COUNT: usize = 3;
-pub const TREE_FANOUT: usize = 8;
 const MEMBERS_PER_DELEGATE: usize = 16;
 
 /// Returns the sort key of `candidate` for `subject`; the lowest key wins.
@@ -14,8 +13,8 @@ pub fn compute_rank_key(subject: u64, candidate: u64) -> u64 {
     xxh3_64_with_seed([subject, candidate].map(u64::to_le_bytes).as_flattened(), 1)
 }
 
-/// Returns the sort key of the order that fills the tree from its root. The first nodes of that
-/// order are also the delegates or the gateway, which therefore receive evidence first.
+/// Returns the sort key of the role order among equal members. The first nodes of that order are the
+/// archives, the root of the tree, and the delegates or the gateway.
 pub fn compute_role_key(node: NodeId) -> u64 {
     compute_rank_key(u64::MAX, node.0)
 }
@@ -34,29 +33,6 @@ pub fn choose_archives(
 
 pub fn count_delegates(member_count: usize) -> usize {
     (member_count / MEMBERS_PER_DELEGATE).max(REPLICA_COUNT)
-}
-
-/// Returns the parent of the node at `index` of the role order. Level `d` holds the next `8^d`
-/// nodes. A parent always precedes its child, so differing views cannot form a cycle.
-pub fn find_parent(order: &[NodeId], index: usize) -> Option<NodeId> {
-    let (mut level_above, mut level) = (0..0, 0..1);
-    while !level.contains(&index) {
-        let next_level = level.end..level.end + level.len() * TREE_FANOUT;
-        level_above = std::mem::replace(&mut level, next_level);
-    }
-    order[level_above]
-        .iter()
-        .copied()
-        .min_by_key(|parent| compute_rank_key(order[index].0, parent.0))
-}
-
-/// Returns how many of the first nodes in a role order of `node_count` can have a child.
-pub fn count_parents(node_count: usize) -> usize {
-    let level_ends = std::iter::successors(Some(0), |end| Some(end * TREE_FANOUT + 1));
-    level_ends
-        .take_while(|end| *end < node_count)
-        .last()
-        .unwrap_or(0)
 }
 
 /// Sorts `nodes` by their rank for `subject`.
@@ -90,24 +66,6 @@ pub fn get_mirror_subject(site: SiteId) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_tree_of_500_nodes_has_one_root_and_depth_three() {
-        let order: Vec<NodeId> = (0..500).map(NodeId).collect();
-        for index in 0..order.len() {
-            let ancestors: Vec<usize> = std::iter::successors(Some(index), |index| {
-                find_parent(&order, *index).map(|parent| parent.0 as usize)
-            })
-            .collect();
-            assert!(ancestors.len() <= 4);
-            assert!(
-                ancestors[1..]
-                    .iter()
-                    .all(|parent| *parent < count_parents(500))
-            );
-            assert_eq!(ancestors.last(), Some(&0));
-        }
-    }
 
     #[test]
     fn replicas_spread_over_as_many_sites_as_there_are() {

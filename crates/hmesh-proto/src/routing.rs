@@ -62,8 +62,7 @@ pub fn partition_other_archives(context: &Context) -> (Vec<NodeId>, Vec<NodeId>)
         .filter(|node| *node != context.identity.node && view.get_ready().contains(node))
         .filter(|node| !context.membership.is_limited(*node))
         .filter(|node| {
-            !context.config.has_leaves
-                || !context.membership.lacks_history(*node)
+            !context.membership.lacks_history(*node)
                 || context.membership.is_member_exhausted(*node)
         })
         .partition(|node| context.membership.is_member_exhausted(*node))
@@ -78,10 +77,7 @@ pub fn list_other_archives(context: &Context) -> Vec<NodeId> {
 /// Whether other sites get this site's old evidence from this node: as a server, as a gateway or its
 /// standby, or by an upload to a mirror. Archives have these roles if they can fill them.
 pub fn serves_history(context: &Context) -> bool {
-    let servers = match context.config.has_leaves {
-        true => context.membership.view.get_servers(),
-        false => get_own_servers(context),
-    };
+    let servers = context.membership.view.get_servers();
     get_role_index(context) < 2 || servers.contains(&context.identity.node)
 }
 
@@ -204,16 +200,8 @@ fn list_own_site_holders(context: &Context) -> Vec<NodeId> {
 
 pub fn rank_holders(context: &Context, site: SiteId) -> Vec<Peer> {
     let subject = context.identity.node.0;
-    let mut holders = if context.is_own_site(site) && context.config.has_leaves {
+    let mut holders = if context.is_own_site(site) {
         list_member_peers(context, &list_own_site_holders(context))
-    } else if context.is_own_site(site) {
-        let archives = list_other_archives(context);
-        let is_limited = context.membership.is_limited(context.identity.node);
-        if context.membership.is_archive() && !is_limited || archives.is_empty() {
-            vec![(context.identity.node, None)]
-        } else {
-            list_member_peers(context, &archives)
-        }
     } else if context.directory.live_shore_sites.contains(&site) {
         rank_servers(context, site, subject)
     } else {
@@ -226,7 +214,7 @@ pub fn rank_holders(context: &Context, site: SiteId) -> Vec<Peer> {
 /// Whether the part of the shore site `site` that this process reaches has no complete holder.
 pub fn lacks_history(context: &Context, site: SiteId) -> bool {
     match context.is_own_site(site) {
-        true => context.config.has_leaves && context.membership.view.complete_holders.is_empty(),
+        true => context.membership.view.complete_holders.is_empty(),
         false => {
             (context.directory.sites.get(&site)).is_some_and(|site| site.has_incomplete_servers)
         }

@@ -8,9 +8,6 @@ pub const SATELLITE_ROUND_TRIP_MS: i64 = 700;
 pub const SATELLITE_HANDSHAKE_MS: i64 = 1000;
 /// A node probes one member of its site in this time.
 pub const PROBE_INTERVAL_MS: i64 = 1000;
-/// Routine evidence leaves a site's core this often. Most of its cost is per origin and message
-/// (journal/measurements/replication-cost.md).
-pub const BATCH_INTERVAL_MS: i64 = 1000;
 /// A site's status is repeated this often.
 pub const STATUS_INTERVAL_MS: i64 = 5000;
 /// A backlog or a scan that is still running pauses at most this long.

@@ -32,9 +32,7 @@ pub struct Topology {
     pub retentions_ms: Vec<i64>,
     /// The setting of every node.
     pub summary_memory_mib: f64,
-    /// As [`MeshConfig::has_leaves`]. `HMESH_LEAVES` in the environment turns it on.
-    pub has_leaves: bool,
-    /// The number of archives in each site. A number in `HMESH_LEAVES` sets it.
+    /// The number of archives in each site.
     pub archive_count: usize,
 }
 
@@ -56,10 +54,7 @@ impl Topology {
             disk_budgets_mib: Vec::new(),
             retentions_ms: Vec::new(),
             summary_memory_mib: MeshConfig::default().summary_memory_mib,
-            has_leaves: std::env::var_os("HMESH_LEAVES").is_some(),
-            archive_count: (std::env::var("HMESH_LEAVES").ok())
-                .and_then(|count| count.parse().ok())
-                .unwrap_or(MeshConfig::default().archive_count),
+            archive_count: MeshConfig::default().archive_count,
         }
     }
 
@@ -219,7 +214,6 @@ impl Topology {
             // The half millisecond survives the rounding down.
             retention_days: (retention_ms as f64 + 0.5) / 86_400_000.0,
             disk_budget_mib: self.disk_budgets_mib.get(host).copied(),
-            has_leaves: self.has_leaves,
             archive_count: self.archive_count,
             summary_memory_mib: self.summary_memory_mib,
             ..MeshConfig::default()

@@ -34,10 +34,8 @@ impl Context {
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) {
         let unix_ms = self.unix_ms;
-        let mut oldest_ms = i64::MAX;
         let add_time = |entry: Vec<u8>| {
             let time_ms = get_retention_time(stream, &entry, unix_ms);
-            oldest_ms = oldest_ms.min(time_ms);
             (entry, time_ms)
         };
         let mut entries = entries.into_iter().map(add_time).peekable();
@@ -61,10 +59,6 @@ impl Context {
             end.sequence += change.offsets.len() as u64;
             self.log_ends.insert((site, stream), end);
             self.signals.push_back(Signal::Appended(change));
-        }
-        if stream.is_evidence() {
-            let history = &mut self.logs.history;
-            history.oldest_appended_ms = history.oldest_appended_ms.min(oldest_ms);
         }
     }
 

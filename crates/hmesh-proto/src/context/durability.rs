@@ -163,8 +163,8 @@ impl Context {
             self.logs.storage.persist_replaceable();
         }
         self.logs.peripheral_node = is_peripheral.then_some((self.identity.site, own_node));
-        // The core has nine or more replicas. Other nodes store a chunk when it leaves the cache,
-        // usually whole, or else at the next checkpoint.
+        // The core has the durable replicas. A holder that is catching up stores a chunk when it leaves
+        // the cache, usually whole, or else at the next checkpoint.
         let replicas_due_ms = self.durability.replicas_stored_ms + REPLICA_SYNC_MS;
         let includes_replicas = !is_peripheral && self.clock_ms >= replicas_due_ms;
         self.logs.store_pending(self.is_sole_holder());

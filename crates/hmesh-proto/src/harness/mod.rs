@@ -53,7 +53,6 @@ pub struct Fleet {
     pub console: HostIndex,
     pub network: Network,
     pub now: Now,
-    has_leaves: bool,
     archive_count: usize,
 }
 
@@ -68,7 +67,7 @@ impl Fleet {
     /// Like [`Fleet::create`], with three archives in each site. Its hosts from the fourth on are leaves.
     pub fn create_with_leaves(sites: &[(&str, usize)]) -> Fleet {
         let mut fleet = Fleet::create(sites);
-        (fleet.has_leaves, fleet.archive_count) = (true, crate::placement::REPLICA_COUNT);
+        fleet.archive_count = crate::placement::REPLICA_COUNT;
         fleet.configure_hosts();
         fleet
     }
@@ -116,7 +115,6 @@ impl Fleet {
             console: hosts.len() - 1,
             hosts,
             network: Network::default(),
-            has_leaves: std::env::var_os("HMESH_LEAVES").is_some(),
             archive_count: MeshConfig::default().archive_count,
             now: Now {
                 monotonic_ms: 0,
@@ -136,7 +134,6 @@ impl Fleet {
 
     fn build_config(&self, host: HostIndex) -> MeshConfig {
         let mut config = MeshConfig {
-            has_leaves: self.has_leaves,
             archive_count: self.archive_count,
             ..MeshConfig::default()
         };

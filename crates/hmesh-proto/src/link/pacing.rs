@@ -9,7 +9,7 @@ impl Links {
         let Some(link) = self.links.get(&connection) else {
             return;
         };
-        let linger_ms = link.get_linger_ms(connection);
+        let linger_ms = link.get_linger_ms();
         let due_ms = match urgency {
             Urgency::Routine => link.paced_until_ms,
             _ => self.clock_ms,
@@ -43,7 +43,7 @@ impl Links {
     /// Charges one live message to the link's pace.
     pub fn advance_pace(&mut self, connection: ConnectionId) {
         if let Some(link) = self.links.get_mut(&connection) {
-            let linger_ms = link.get_linger_ms(connection);
+            let linger_ms = link.get_linger_ms();
             // A message that was nearly due is repaid. An urgent one restarts the interval.
             let advance_ms = (link.paced_until_ms - self.clock_ms).max(0);
             let repaid_ms = if advance_ms <= linger_ms / 2 {
@@ -84,8 +84,7 @@ impl Links {
         let mut due = Vec::new();
         for (connection, link) in &mut self.links {
             let may_be_early = link.kind != LinkKind::Satellite;
-            let limit_ms =
-                self.clock_ms + i64::from(may_be_early) * link.get_linger_ms(*connection) / 4;
+            let limit_ms = self.clock_ms + i64::from(may_be_early) * link.get_linger_ms() / 4;
             if link
                 .flush_ms
                 .take_if(|due_ms| *due_ms <= limit_ms)

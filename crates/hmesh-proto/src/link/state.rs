@@ -14,10 +14,6 @@ use crate::timing::SATELLITE_ROUND_TRIP_MS;
 use crate::wire::{Decoder, Encoder, Message, Priority, Reach, Sketch};
 
 const STREAM_TIMEOUT_MS: i64 = 10_000;
-/// A heal changes the tree several times, and each change discards a window on most links.
-const PERIPHERAL_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
-/// Toward a child outside the core, for which no alert waits.
-const PERIPHERAL_LINGER_MS: i64 = 200;
 const SLOWEST_BYTES_PER_MS: i64 = 8;
 /// Less than the duration of a mirror's frequent heartbeats.
 const ACKNOWLEDGING_MS: i64 = 2400;
@@ -88,7 +84,7 @@ impl LinkKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     Routine,
-    /// An urgent fact or a head. It skips the pace, but not always a batch for a peripheral node.
+    /// An urgent fact or a head. It skips the pace.
     Urgent,
     /// A verdict, or something that a peer waits for.
     Immediate,
@@ -134,8 +130,6 @@ pub struct Link {
     pub announced_floor_ms: i64,
     pub peer_filter: crate::wire::TreeFilter,
     pub announced_filter: crate::wire::TreeFilter,
-    /// Lengthens a parent's linger and reduces the backlog window. Set on tree links outside the site's core.
-    pub is_peripheral: bool,
     /// The peer's last `Servers`.
     pub servers: Vec<(NodeId, SocketAddr)>,
     pub is_peer_exhausted: bool,
@@ -197,7 +191,6 @@ impl Link {
             announced_floor_ms: i64::MIN,
             peer_filter: Default::default(),
             announced_filter: Default::default(),
-            is_peripheral: false,
             servers: Vec::new(),
             is_peer_exhausted: false,
             is_peer_side_closed: false,
@@ -257,10 +250,7 @@ impl Link {
             .saturating_sub(reserve_bytes);
         // Twice as much backlog keeps the link busy while a lost packet is repaired.
         let factor = if priority == Priority::Live { 1 } else { 2 };
-        let window_bytes = match priority {
-            Priority::Backlog if self.is_peripheral => PERIPHERAL_BACKLOG_WINDOW_BYTES,
-            _ => self.kind.get_profile().window_bytes[priority as usize],
-        };
+        let window_bytes = self.kind.get_profile().window_bytes[priority as usize];
         byte_count < window_bytes
             && (self.delivery_window.as_ref())
                 .is_none_or(|window| byte_count < factor * window.get_window_bytes())
@@ -285,8 +275,6 @@ impl Link {
             || !self.has_window(Priority::Live)
             || self.is_live_congested()
             || !self.has_window(Priority::Backlog)
-            || self.kind == LinkKind::Site
-                && self.count_bytes_in_flight(Priority::Backlog) >= PERIPHERAL_BACKLOG_WINDOW_BYTES
     }
 
     /// Returns the size at which a batch is sent as one message.
@@ -294,12 +282,8 @@ impl Link {
         self.kind.get_profile().message_bytes
     }
 
-    pub(super) fn get_linger_ms(&self, connection: ConnectionId) -> i64 {
-        if self.is_peripheral && !is_dialled(connection) {
-            PERIPHERAL_LINGER_MS
-        } else {
-            self.kind.get_profile().linger_ms
-        }
+    pub(super) fn get_linger_ms(&self) -> i64 {
+        self.kind.get_profile().linger_ms
     }
 
     /// Heartbeats can pass while a stream does not, for example on a path that drops large packets.

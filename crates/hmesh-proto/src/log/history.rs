@@ -33,17 +33,15 @@ pub struct RetainedHistory {
     pub archived: super::Coverage,
     /// Whether this leaf may lack entries of its own logs that its parent has yet to return.
     pub is_restoring_own_logs: bool,
-    /// Peers' evidence from before this time is deleted, and not asked for.
+    /// Peers' evidence from before this time is deleted to stay within the budget, and not asked for.
     pub floor_ms: i64,
-    /// The node has every copy from this time on. It exceeds `floor_ms` until the archives have
-    /// supplied the difference.
+    /// The node has every copy from this time on. It exceeds `floor_ms` until other holders have
+    /// supplied the difference, and is `i64::MAX` on a leaf and on a stand-in.
     pub complete_ms: i64,
     /// Whether the budget has no room for peers' evidence at all.
     pub is_exhausted: bool,
     /// The size of the files in the data directory that the storage does not manage.
     pub external_bytes: u64,
-    /// The lowest event time that this node has logged since the value was taken.
-    pub oldest_appended_ms: i64,
     /// The time by which data expires: this process's wall clock, as far as another site has confirmed it.
     pub confirmed_ms: Option<i64>,
     /// The wall clock of the connected peer that is furthest ahead.
@@ -79,7 +77,6 @@ impl Default for RetainedHistory {
             complete_ms: i64::MIN,
             is_exhausted: false,
             external_bytes: 0,
-            oldest_appended_ms: i64::MAX,
             confirmed_ms: None,
             peer_clock_ms: None,
             retention_ms: 0,

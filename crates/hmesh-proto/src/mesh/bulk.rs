@@ -11,7 +11,6 @@ use hmesh_identity::Role;
 use super::Mesh;
 use crate::log::Stream;
 use crate::site::membership::SLACK_PER_DELAY;
-use crate::site::replication::BacklogBackoff;
 use crate::wire::{Message, Priority};
 
 /// A sync that takes this much more than twice the fastest one has waited for other work.
@@ -85,7 +84,7 @@ impl SliceSchedule {
 
 pub struct BulkWork {
     backlog: SliceSchedule,
-    /// A heal ends in hundreds of verdicts, which every node of a site checks and stores. Outside
+    /// A heal ends in hundreds of verdicts, which every holder checks and stores. Outside
     /// the core that can wait longer than the backlog, on which the late alerts depend.
     reports: SliceSchedule,
     /// What the driver has asked for.
@@ -97,7 +96,6 @@ pub struct BulkWork {
     /// By how much the last sync was delayed.
     sync_delay_ms: i64,
     fastest_sync_ms: i64,
-    backoff: BacklogBackoff,
 }
 
 impl Default for BulkWork {
@@ -110,7 +108,6 @@ impl Default for BulkWork {
             descheduled_ms: 0,
             sync_delay_ms: 0,
             fastest_sync_ms: i64::MAX,
-            backoff: BacklogBackoff::default(),
         }
     }
 }
@@ -174,21 +171,10 @@ impl Mesh {
         backlog.max_pause_ms = backlog.max_pause_ms.max(pause_ms);
     }
 
-    /// Whether the backlog pauses in favour of the nodes for which alerts wait. It needs no timer,
-    /// because reconciliations are frequent enough.
-    fn is_backlog_backing_off(&self) -> bool {
-        self.context.clock_ms < self.bulk.backoff.paused_until_ms
-            && self.context.membership.is_ready()
-            && !self.context.membership.is_in_core()
-            && !self.feed_server.has_feeds()
-            && self.ring.get_owner().is_none()
-    }
-
     fn run_backlog_slice(&mut self) -> bool {
         const TASK_COUNT: usize = 7;
         let is_copying = self.tree.is_receiving_history(&self.context);
         let has_run = self.bulk.backlog.is_due(self.context.clock_ms)
-            && !self.is_backlog_backing_off()
             && (0..TASK_COUNT).any(|_| {
                 self.bulk.task_index = (self.bulk.task_index + 1) % TASK_COUNT;
                 match self.bulk.task_index {
@@ -280,12 +266,6 @@ impl Mesh {
             total_bytes += byte_count / if is_feed { FEED_SLICE_FACTOR } else { 1 };
             self.route_message(connection, message);
             self.route_signals();
-        }
-        if total_bytes >= SLICE_BYTES {
-            let slack_ms = self.context.links.find_highest_slack_ms();
-            self.bulk
-                .backoff
-                .start_pause(slack_ms, self.context.clock_ms);
         }
         total_bytes > 0
     }

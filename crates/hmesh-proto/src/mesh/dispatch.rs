@@ -366,9 +366,6 @@ impl Mesh {
                 handle_held_request(&mut self.context, connection, positions)
             }
             SiteMessage::Held(held) => {
-                if let Some(held) = &held {
-                    self.retention.handle_held(peer.node, held);
-                }
                 (self.backpressure).handle_held(peer.node, held, self.context.clock_ms)
             }
             SiteMessage::RequestVerdictPage(request) => {

@@ -22,7 +22,7 @@ use crate::link::{LinkKind, is_dialled};
 use crate::log::{Coverage, LogId, Position, Stream};
 use crate::site::membership::ProbeTrailer;
 use crate::site::replication::Replicator;
-use crate::site::tree::{get_batch_delay_ms, select_parent};
+use crate::site::tree::select_parent;
 use crate::wire::{Message, Priority, Purpose, SiteMessage};
 
 /// Longer than the tree needs to replace a dead node.
@@ -42,7 +42,7 @@ pub const REPORT_TIMEOUT_MS: i64 = 100;
 const MAX_RANGES: usize = 8;
 /// The interval at which the reported ranges are read from the logs again.
 const REFRESH_INTERVAL_MS: i64 = 30_000;
-/// A node with a floor has not yet deleted an entry that is newer than this, whatever its event time.
+/// A stand-in or a node with a floor has an entry that is newer than this, whatever its event time.
 const RECENT_ENTRY_MS: i64 = 120_000;
 
 /// The evidence that a node has acknowledged.
@@ -144,7 +144,7 @@ impl LagMonitor {
                 .for_each(|trailer| self.handle_report(context, trailer));
         }
         let clock_ms = context.clock_ms;
-        let overdue_ms = clock_ms - MAX_DELAY_MS - get_batch_delay_ms(context);
+        let overdue_ms = clock_ms - MAX_DELAY_MS;
         let is_detached = select_parent(context).is_some()
             && !(replicator.find_inbound(context.identity.site, Purpose::Tree))
                 .into_iter()
@@ -246,7 +246,7 @@ impl LagMonitor {
         member.holes = member.holes.select_common(&reported);
         reported.subtract(&member.holes);
         let mut positions = reported.clone();
-        // A node with a floor can be sure to get only the newest entry.
+        // A stand-in or a node with a floor can be sure to get only the newest entry.
         if !context.logs.has_history_from(i64::MIN) {
             positions = Coverage::default();
             match newest.filter(|newest| reported.contains(*newest)) {

@@ -53,7 +53,7 @@ fn list_problem_kinds(fleet: &mut Fleet, site: &str) -> Vec<String> {
     report.health.problem_counts.into_keys().collect()
 }
 
-/// Lets ten days pass, and waits until the nodes with a floor have deleted their peers' evidence.
+/// Lets ten days pass, and waits until former holders have deleted their peers' evidence.
 fn age_fleet(fleet: &mut Fleet) {
     fleet.run_for(TIMELY_MS);
     restart_fleet_after(fleet, 10 * DAY_MS);
@@ -97,13 +97,13 @@ fn only_the_largest_five_keep_old_evidence_and_they_serve_it_to_a_late_vessel() 
     fleet.run_for(SWEEP_MS);
     age_fleet(&mut fleet);
     let counts = Vec::from_iter((0..8).map(|host| count_evidence(&fleet, host)));
-    assert_eq!(counts, [10, 8, 8, 138, 138, 138, 138, 138]);
+    assert_eq!(counts, [3, 1, 1, 138, 138, 138, 138, 138]);
 
-    // A node with an empty disk does not fetch the history either.
+    // A node with an empty disk gets only its own logs back.
     fleet.hosts[1].storage = MemoryStorage::default();
     fleet.restart_host(1);
     corroborate_clocks(&mut fleet);
-    assert!((16..32).contains(&count_evidence(&fleet, 1)));
+    assert_eq!(count_evidence(&fleet, 1), 2);
 
     [0, 3, 4, 5, 6]
         .into_iter()
@@ -214,10 +214,10 @@ fn a_page_of_events_is_filled_beyond_the_limit_of_facts() {
 #[test]
 fn a_small_node_stays_within_its_budget_and_accepts_events_while_a_shore_site_is_unreachable() {
     let small = 0;
-    let mut fleet = start_fleet(&[("port-a", 7), ("port-b", 1)], |host| {
+    let mut fleet = start_fleet(&[("port-a", 5), ("port-b", 1)], |host| {
         if host == small { 400 } else { 9000 }
     });
-    fleet.network.isolated = [7].into();
+    fleet.network.isolated = [5].into();
     for _ in 0..20 {
         fleet.submit_contributions(1, build_filler(fleet.now.unix_ms));
         fleet.run_for(REPAIR_MS + TIMELY_MS);
@@ -290,13 +290,10 @@ fn a_new_archive_fetches_the_history_and_indexes_its_own_old_entries_again() {
 }
 
 #[test]
-fn old_entries_reach_the_archives_past_a_parent_with_a_floor() {
+fn old_entries_of_a_returned_leaf_reach_the_archives() {
     let mut fleet = start_fleet(&[("port", 20)], |_| 1000);
     let key = build_key(SMALL_RULE, "target");
-    let order = fleet.get_mesh(0).context.membership.view.order.clone();
-    let has_floored_parent =
-        |host: &usize| !order[..5].contains(&crate::placement::find_parent(&order, *host).unwrap());
-    let origin = (9..20).find(has_floored_parent).unwrap();
+    let origin = 19;
     fleet.network.isolated = [origin].into();
     fleet.submit_events(1, &key, 0..2);
     fleet.submit_events(origin, &key, 2..3);
@@ -668,7 +665,6 @@ fn a_burst_of_events_leaves_a_full_archive_room_for_the_backlog_of_a_vessel() {
 
 #[test]
 fn a_node_keeps_old_evidence_while_the_returned_archives_exceed_their_budgets() {
-    // The holder's parent has a floor, so the tree carries none of its old evidence.
     let mut fleet = start_fleet(&[("port", 24)], |host| if host < 5 { 2000 } else { 1000 });
     let (holder, origin) = (22, 23);
     fleet.network.isolated = [holder, origin].into();
@@ -813,7 +809,7 @@ fn a_site_that_retires_one_of_three_large_archives_refuses_events_until_it_has_a
     try_submit_event(&mut fleet, 0).unwrap();
 }
 
-/// Returns a port whose small hosts 3 to 6 have a floor in the future. Hosts 0 to 2 are its
+/// Returns a port whose small holders 3 and 4 have a floor in the future. Hosts 0 to 2 are its large
 /// archives, and host 0 has acknowledged three events of the user `archived`.
 fn start_port_with_future_floors() -> Fleet {
     let mut fleet = start_fleet(&[("port", 7)], |host| if host < 3 { 9000 } else { 400 });
@@ -828,7 +824,7 @@ fn start_port_with_future_floors() -> Fleet {
     }
     fleet.run_for(6 * REPAIR_MS);
     let now_ms = fleet.now.unix_ms;
-    assert!((3..7).all(|host| fleet.get_mesh(host).context.logs.history.floor_ms > now_ms));
+    assert!((3..5).all(|host| fleet.get_mesh(host).context.logs.history.floor_ms > now_ms));
     fleet
 }
 
@@ -906,7 +902,8 @@ fn emptied_archives_copy_the_history_from_one_that_exceeds_its_budget() {
         fleet.hosts[host].storage = MemoryStorage::default();
         fleet.restart_host(host);
     }
-    for _ in 0..REPAIR_MS / 2000 {
+    // The backlog has 13 chunks of host 0 and one of each other host, and two pass in a second.
+    for _ in 0..REPAIR_MS / 1500 {
         backlog.run_for(&mut fleet, 500);
         for host in 1..3 {
             let mesh = fleet.get_mesh(host);

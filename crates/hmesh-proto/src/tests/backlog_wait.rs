@@ -187,30 +187,6 @@ fn a_feigned_backlog_delays_a_decision_by_at_most_the_wait() {
 }
 
 #[test]
-fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
-    for (is_backlog_feigned, expected_ms) in [(false, 0..TIMELY_MS), (true, 50_000..55_000)] {
-        let mut fleet = Fleet::start(&[("port", 11)]);
-        let key = fleet.find_key_decided_by(0, SMALL_RULE);
-        let peripheral = (0..11)
-            .find(|host| !fleet.get_mesh(*host).context.membership.is_in_core())
-            .unwrap();
-        for host in (0..11).filter(|host| *host != peripheral) {
-            fleet.suppress_own_verdicts(host);
-        }
-        fleet.run_for(REPAIR_MS);
-        let announce_entry = |fleet: &mut Fleet| {
-            if is_backlog_feigned {
-                feign_backlog(fleet, ORIGIN, fleet.now.monotonic_ms as u64 / 1000);
-            }
-        };
-        announce_entry(&mut fleet);
-        fleet.run_for(1000);
-        let delay_ms = measure_delay_ms(&mut fleet, peripheral, &key, announce_entry);
-        assert!(expected_ms.contains(&delay_ms), "{delay_ms} ms");
-    }
-}
-
-#[test]
 fn a_decider_that_restarts_or_reconnects_during_a_stalled_backlog_awaits_it() {
     const DECIDER: HostIndex = 0;
     let interruptions: [fn(&mut Fleet); 2] = [

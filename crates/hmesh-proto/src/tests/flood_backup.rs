@@ -286,25 +286,15 @@ fn a_flood_of_many_large_sets_survives_the_loss_of_its_disk() {
 fn the_backup_of_a_flood_with_old_dates_passes_the_nodes_that_keep_no_history() {
     let mut fleet = Fleet::start(&[("port", 100)]);
     fleet.run_for(REPAIR_MS);
-    // The holders follow the origin's id. These are below the tree's second level.
+    // The holders follow the origin's id. These are leaves.
     let view = fleet.get_mesh(0).context.membership.view.clone();
-    let is_deep = |node| view.order.iter().position(|other| other == node) > Some(9);
-    let mut neighbours = view.alive.windows(3);
-    let node = neighbours
-        .find(|nodes| {
-            nodes.iter().all(is_deep)
-                && nodes[1..].iter().all(|node| {
-                    let index = view.order.iter().position(|other| other == node).unwrap();
-                    crate::placement::find_parent(&view.order, index)
-                        .is_some_and(|parent| !view.archives.contains(&parent))
-                })
-        })
+    let node = (view.alive.windows(3))
+        .find(|nodes| nodes.iter().all(|node| !view.holders.contains(node)))
         .unwrap()[0];
     let origin = (0..100)
         .find(|host| fleet.get_identity(*host).node == node)
         .unwrap();
     let key = build_key(SMALL_RULE, "target");
-    assert!(fleet.get_mesh(origin).context.logs.history.floor_ms > START_MS - DAY_MS);
     let submit_old_events = |fleet: &mut Fleet, host, event_ids, age_ms: i64| {
         let mut contributions = build_contributions(&key, event_ids);
         (contributions.iter_mut()).for_each(|contribution| contribution.time_ms -= age_ms);

@@ -167,7 +167,7 @@ fn run_under_load(fleet: &mut Fleet, node_count: usize, duration_ms: i64) {
 }
 
 #[test]
-fn every_node_of_a_small_side_lists_its_alert_in_time() {
+fn every_holder_of_a_small_side_lists_its_alert_in_time() {
     for (side_count, delay_ms) in [(4, 1000), (10, 0)] {
         let mut fleet = Fleet::start(&[("port", 60)]);
         run_under_load(&mut fleet, 60, 3000);
@@ -179,8 +179,11 @@ fn every_node_of_a_small_side_lists_its_alert_in_time() {
             fleet.submit_events(host - side_count, &get_key(host), 2..3);
         }
         run_under_load(&mut fleet, 60, TIMELY_MS);
-        let late_hosts =
-            (0..60).filter(|host| fleet.list_alerts(*host, &get_key(*host)).is_empty());
+        let holders =
+            Vec::from_iter((0..60).filter(|host| !fleet.get_mesh(*host).context.is_leaf()));
+        assert_eq!(holders, Vec::from_iter(0..3 * side_count));
+        let late_hosts = (holders.into_iter())
+            .filter(|host| fleet.list_alerts(*host, &get_key(*host)).is_empty());
         assert_eq!(
             Vec::from_iter(late_hosts),
             [0; 0],

@@ -564,7 +564,7 @@ fn no_node_serves_a_partial_score_during_an_interrupted_refill() {
 }
 
 #[test]
-fn archives_serve_scores_after_a_refill_of_evidence_below_the_floors_of_other_nodes() {
+fn archives_serve_scores_after_a_refill_of_evidence_that_leaves_do_not_keep() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 7)]);
     let key = build_key(SMALL_RULE, "target");
     fleet.submit_contributions(2, build_old_contributions(5 * DAY_MS));
@@ -574,12 +574,11 @@ fn archives_serve_scores_after_a_refill_of_evidence_below_the_floors_of_other_no
     (1..8).for_each(|host| fleet.stop_host(host));
     wipe_hosts(&mut fleet, 1..8);
     fleet.run_for(4 * REPAIR_MS);
-    assert!((1..8).any(|host| fleet.get_mesh(host).context.logs.history.floor_ms > i64::MIN));
+    assert!((1..8).any(|host| fleet.get_mesh(host).context.is_leaf()));
     fleet.network.isolated.clear();
     fleet.run_for(2 * REPAIR_MS);
     let scores = (1..8).filter_map(|host| fleet.get_mesh(host).get_score(&key, START_MS + 9));
     assert_eq!(Vec::from_iter(scores.map(|reply| reply.score)), [2.0; 5]);
-    // No floor reaches into this window.
     for host in 1..8 {
         let now_ms = fleet.now.unix_ms;
         let score = super::archives::fetch_score(&mut fleet, host, &key, now_ms);

@@ -1,14 +1,11 @@
-//! The cost and the delay of the broadcast outside a site's core.
-
-use std::cell::Cell;
-use std::ops::RangeInclusive;
-use std::rc::Rc;
+//! The delay of the tree, and its repair.
 
 use super::*;
 
 const SITE_SIZE: usize = 12;
+const HOLDER_COUNT: usize = 5;
 
-/// Returns a fleet, the root of its tree and a node outside the core.
+/// Returns a fleet, the root of its tree and a leaf.
 fn start_site() -> (Fleet, HostIndex, HostIndex) {
     let mut fleet = Fleet::start(&[("port", SITE_SIZE)]);
     let [root, leaf] = [0, SITE_SIZE - 1].map(|index| find_host(&mut fleet, index));
@@ -22,36 +19,18 @@ fn find_host(fleet: &mut Fleet, role_index: usize) -> HostIndex {
 }
 
 #[test]
-fn routine_evidence_leaves_the_core_once_a_second_and_causes_no_graft() {
-    assert_message_count(|entity| build_key(LARGE_RULE, entity), 29..=33);
-}
-
-#[test]
-fn frequent_significant_evidence_adds_one_burst_and_one_message_a_second() {
-    assert_message_count(|entity| build_key(SMALL_RULE, entity), 29..=33 + 16 + 30);
-}
-
-/// Submits 20 contributions a second for 30 s, and counts the messages to a node outside the core.
-fn assert_message_count(build_key: fn(&str) -> Key, expected: RangeInclusive<usize>) {
-    let (mut fleet, root, leaf) = start_site();
-    let message_count = Rc::new(Cell::new(0));
-    for host in 0..SITE_SIZE {
-        let message_count = message_count.clone();
-        fleet.add_filter(host, move |recipient, payload| {
-            if recipient == leaf && matches!(payload, Payload::Pieces(..)) {
-                message_count.update(|count| count + 1);
-            }
-            true
-        });
+fn steady_evidence_of_a_leaf_reaches_every_holder_at_once_and_causes_no_graft() {
+    let (mut fleet, _, leaf) = start_site();
+    for count in 1..=300 {
+        fleet.submit_events(leaf, &build_key(LARGE_RULE, &format!("user-{count}")), 0..1);
+        fleet.run_for(100);
+        for host in 0..HOLDER_COUNT {
+            assert_eq!(
+                fleet.get_mesh(host).context.counters.merged_contributions,
+                count
+            );
+        }
     }
-    for index in 0..600 {
-        fleet.submit_events(root, &build_key(&format!("user-{index}")), 0..1);
-        fleet.run_for(50);
-    }
-    fleet.run_until(1500, |fleet| {
-        fleet.get_mesh(leaf).context.counters.merged_contributions == 600
-    });
-    assert!(expected.contains(&message_count.get()), "{message_count:?}");
     for host in 0..SITE_SIZE {
         assert_eq!(
             fleet.get_mesh(host).context.counters.grafts,
@@ -62,18 +41,7 @@ fn assert_message_count(build_key: fn(&str) -> Key, expected: RangeInclusive<usi
 }
 
 #[test]
-fn a_significant_contribution_does_not_wait_for_a_batch() {
-    let (mut fleet, root, leaf) = start_site();
-    for count in 1..=4 {
-        fleet.submit_events(root, &build_key(SMALL_RULE, &format!("user-{count}")), 0..1);
-        fleet.run_until(100, |fleet| {
-            fleet.get_mesh(leaf).context.counters.merged_contributions == count
-        });
-    }
-}
-
-#[test]
-fn a_copy_is_no_second_source_while_its_original_waits_for_a_batch() {
+fn a_copy_at_a_leaf_is_no_second_source() {
     let (mut fleet, root, leaf) = start_site();
     let keys = Vec::from_iter((0..60).map(|index| build_key(SMALL_RULE, &format!("user-{index}"))));
     for key in &keys {
@@ -90,13 +58,12 @@ fn a_copy_is_no_second_source_while_its_original_waits_for_a_batch() {
 }
 
 #[test]
-fn batched_significant_evidence_is_decided_in_time_when_the_whole_core_fails() {
+fn stand_ins_decide_in_time_what_the_holders_had_received_before_they_all_failed() {
     const NODE_COUNT: usize = 100;
-    const CORE_SIZE: usize = 9;
     for failure_delay_ms in [0, 500] {
         let mut fleet = Fleet::start(&[("port", NODE_COUNT)]);
         fleet.run_for(10_000);
-        (0..CORE_SIZE).for_each(|host| fleet.suppress_own_verdicts(host));
+        (0..HOLDER_COUNT).for_each(|host| fleet.suppress_own_verdicts(host));
         let mut event_count = 0;
         let mut submit_load = |fleet: &mut Fleet| {
             event_count += 1;
@@ -111,50 +78,21 @@ fn batched_significant_evidence_is_decided_in_time_when_the_whole_core_fails() {
         fleet.submit_events(NODE_COUNT - 2, &key, 2..3);
         let start_ms = fleet.now.monotonic_ms;
         fleet.run_for(failure_delay_ms);
-        for host in 0..CORE_SIZE {
+        for host in 0..HOLDER_COUNT {
             assert!(fleet.get_mesh(host).context.membership.is_in_core());
             fleet.stop_host(host);
         }
         fleet.run_until(REPAIR_MS, |fleet| {
             submit_load(fleet);
-            fleet.has_verified_alert(NODE_COUNT - 1, &key)
+            fleet.has_verified_alert(HOLDER_COUNT, &key)
         });
         let delay_ms = fleet.now.monotonic_ms - start_ms;
         assert!(delay_ms < TIMELY_MS, "{delay_ms} ms");
     }
 }
 
-/// A longer pause would end a decider's wait for the originals of copies.
 #[test]
-fn a_backlog_does_not_wait_for_a_batch() {
-    let (mut fleet, root, leaf) = start_site();
-    let origin = fleet.get_credentials(root);
-    for count in 1..=4 {
-        let key = build_key(LARGE_RULE, &format!("user-{count}"));
-        let log = build_log_id(&origin, Stream::Evidence, count);
-        let piece = sign_piece(&origin, log, sign_events(&origin, &key, 0..1).entries);
-        fleet.apply_input(root, |mesh, now| {
-            mesh.handle_timeout(now);
-            let change = mesh
-                .context
-                .logs
-                .accept_piece(&piece, |_, _| now.unix_ms)
-                .unwrap();
-            mesh.handle_change(&change, None, Priority::Backlog);
-        });
-        fleet.run_until(500, |fleet| {
-            fleet.get_mesh(leaf).context.counters.merged_contributions == 2 * count - 1
-        });
-        // The next piece follows a batch immediately.
-        fleet.submit_events(root, &key, 1..2);
-        fleet.run_until(1500, |fleet| {
-            fleet.get_mesh(leaf).context.counters.merged_contributions == 2 * count
-        });
-    }
-}
-
-#[test]
-fn evidence_reaches_every_node_in_time_although_one_link_of_the_tree_is_cut() {
+fn evidence_reaches_every_holder_in_time_although_one_link_of_the_tree_is_cut() {
     for indexes in [[0, 1], [0, 2], [1, SITE_SIZE - 1]] {
         let (mut fleet, ..) = start_site();
         let hosts = indexes.map(|index| find_host(&mut fleet, index));
@@ -164,7 +102,7 @@ fn evidence_reaches_every_node_in_time_although_one_link_of_the_tree_is_cut() {
             let origin = hosts[round % 2];
             fleet.submit_events(origin, &build_key(LARGE_RULE, &round.to_string()), 0..1);
             fleet.run_for(5000);
-            for host in 0..SITE_SIZE {
+            for host in 0..HOLDER_COUNT {
                 let merged_count = fleet.get_mesh(host).context.counters.merged_contributions;
                 assert_eq!(merged_count, round as u64, "host {host}, cut {indexes:?}");
             }
@@ -207,7 +145,7 @@ fn frequent_short_pauses_start_one_resumption() {
 }
 
 #[test]
-fn evidence_reaches_every_node_in_time_although_the_root_is_cut_from_its_successors() {
+fn evidence_reaches_every_holder_in_time_although_the_root_is_cut_from_its_successors() {
     for successor_count in [2, 3] {
         let (mut fleet, root, _) = start_site();
         let hosts = Vec::from_iter((1..=successor_count).map(|index| find_host(&mut fleet, index)));
@@ -217,7 +155,7 @@ fn evidence_reaches_every_node_in_time_although_the_root_is_cut_from_its_success
             let origin = hosts[round % successor_count];
             fleet.submit_events(origin, &build_key(LARGE_RULE, &round.to_string()), 0..1);
             fleet.run_for(5000);
-            for host in 0..SITE_SIZE {
+            for host in 0..HOLDER_COUNT {
                 let merged_count = fleet.get_mesh(host).context.counters.merged_contributions;
                 assert_eq!(merged_count, round as u64, "host {host}, cut {hosts:?}");
             }

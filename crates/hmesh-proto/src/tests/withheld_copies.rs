@@ -277,12 +277,9 @@ fn a_node_that_keeps_no_history_asks_an_archive_which_nodes_were_flooded() {
         }
         fleet.submit_observations(host, &events);
     };
-    // The flood lasts 40 minutes, and the floor then passes its first half.
+    // The flood lasts 40 minutes, and its first half then leaves the timespan.
     submit_slow_events(&mut fleet, small_hosts[0], 0..600);
-    let has_passed = |fleet: &mut Fleet| {
-        fleet.get_mesh(small_hosts[1]).context.logs.history.floor_ms > START_MS + HOUR_MS / 3
-    };
-    fleet.run_until(4 * HOUR_MS, has_passed);
+    fleet.run_for(3 * HOUR_MS / 2);
     submit_slow_events(&mut fleet, small_hosts[1], 580..582);
     submit_slow_events(&mut fleet, small_hosts[2], 582..584);
     fleet.expect_no_alert(&key, REPAIR_MS);

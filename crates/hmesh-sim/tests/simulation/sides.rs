@@ -30,7 +30,7 @@ fn assert_timely(
 ) {
     let run_seed = |seed| {
         let mut scenario = Scenario::new(seed, topology.clone());
-        (scenario.topology.has_leaves, scenario.queries_scores) = (true, false);
+        scenario.queries_scores = false;
         let nodes = scenario.topology.partition_archives(site);
         let attacked = add_faults(&mut scenario, nodes);
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
@@ -129,8 +129,7 @@ fn the_loss_of_holders_among_random_faults_breaks_no_promise() {
     let scenarios = scenarios.filter(|scenario| scenario.features.contains(&HolderLoss));
     Vec::from_iter(scenarios.take(12))
         .into_par_iter()
-        .for_each(|mut scenario| {
-            scenario.topology.has_leaves = true;
+        .for_each(|scenario| {
             assert_eq!(
                 run_scenario(&scenario).violations,
                 [],

@@ -49,8 +49,7 @@ use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::ring::RingOwner;
 use crate::site::replication::Replicator;
-use crate::site::tree::get_batch_delay_ms;
-use crate::timing::{RANK_WAIT_MS, VERDICT_TRANSIT_MS};
+use crate::timing::VERDICT_TRANSIT_MS;
 
 /// A verdict takes four steps.
 const STEPS_PER_SLICE: usize = 64;
@@ -91,9 +90,7 @@ pub fn evaluate_visible<T>(
 
 /// Returns the wait before a new candidate's first evaluation.
 fn get_first_wait_ms(context: &Context, tier: Tier) -> i64 {
-    // Outside the core, the verdict nearly always arrives before an evaluation is needed.
-    let is_peripheral = tier == Tier::Site && !context.membership.is_in_core();
-    i64::from(is_peripheral) * (RANK_WAIT_MS + context.links.slack_ms)
+    i64::from(tier == Tier::Site && context.is_leaf()) * steps::LEAF_RETRY_MS
 }
 
 fn count_reads(context: &Context, replicas: &mut Replicas, ring: &mut RingOwner) -> u64 {
@@ -201,21 +198,11 @@ impl Decider {
                 return;
             }
         }
-        let mut candidate = self.take_candidate(&key).unwrap_or(Candidate {
+        let candidate = self.take_candidate(&key).unwrap_or(Candidate {
             created_ms: context.clock_ms,
             ..Default::default()
         });
-        // The next batch may hold the original of a copy.
-        let batch_wait_ms = match tier {
-            Tier::Site => (get_batch_delay_ms(context) - RANK_WAIT_MS).max(0),
-            Tier::Ring => 0,
-        };
-        candidate.served_wait_ms = candidate.served_wait_ms.max(batch_wait_ms);
-        self.put_candidate(
-            key,
-            candidate,
-            (State::Queued, Some(due_ms + batch_wait_ms)),
-        );
+        self.put_candidate(key, candidate, (State::Queued, Some(due_ms)));
     }
 
     /// Evaluates `episode` without the unproven copies from `suspect_sites`.

@@ -21,14 +21,14 @@ use super::waits::{
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
-use crate::site::replication::{BACKOFF_DURATION_MS, Replicator};
-use crate::timing::{BACKLOG_PAUSE_MS, BATCH_INTERVAL_MS, RANK_WAIT_MS};
+use crate::site::replication::Replicator;
+use crate::timing::{BACKLOG_PAUSE_MS, RANK_WAIT_MS};
 
 /// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
 /// A leaf notices the loss of its holders within this time.
 const LEAF_WAIT_MS: i64 = 5000;
-const LEAF_RETRY_MS: i64 = 1000;
+pub(super) const LEAF_RETRY_MS: i64 = 1000;
 /// In a storm, a rank waits a millisecond for each candidate of the rule, up to this long.
 const MAX_STORM_RANK_WAIT_MS: i64 = 5000;
 
@@ -133,17 +133,6 @@ impl Decider {
             // The holders decide. If they have failed, this node may be a stand-in by then.
             let end_ms = candidate.created_ms + LEAF_WAIT_MS + context.links.slack_ms;
             return (clock_ms < end_ms).then(|| (State::Queued, Some(clock_ms + LEAF_RETRY_MS)));
-        }
-        // A node replaces the core only by joining it.
-        if *tier == Tier::Site
-            && !context.membership.is_in_core()
-            && parts.replicator.is_any_evidence_in_transit()
-            && clock_ms - candidate.created_ms < BACKOFF_DURATION_MS
-        {
-            candidate.get_attempts().timers.start_gap_wait(clock_ms);
-            // Aligned, so that one wake-up serves all candidates.
-            let due_ms = (clock_ms / BATCH_INTERVAL_MS + 1) * BATCH_INTERVAL_MS;
-            return schedule_state(State::Waiting(WaitReason::CoreBacklog), due_ms);
         }
         let mut check: SampleCheck = (candidate.attempts.as_mut())
             .map(|attempts| std::mem::take(&mut attempts.sample_check))

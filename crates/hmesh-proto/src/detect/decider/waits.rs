@@ -79,8 +79,6 @@ pub(super) enum WaitReason {
     SiteFeed,
     /// The watch has yet to load facts that may confirm a sampled verdict, or that a former rule used.
     WatchLoading,
-    /// The core receives a backlog first.
-    CoreBacklog,
     /// The rule has so many candidates that the higher ranks get more time.
     Storm,
     /// The episode precedes its rule's last change, and the packs that matched its events are requested.

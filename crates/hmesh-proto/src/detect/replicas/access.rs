@@ -30,10 +30,6 @@ impl Replicas {
         self.sites.len() > 1
     }
 
-    pub fn get_newest_peer_event_ms(&self) -> Option<i64> {
-        self.newest_peer_event_ms
-    }
-
     pub fn record_backlog(&mut self, site: SiteId, clock_ms: i64) {
         self.sites
             .entry(site)

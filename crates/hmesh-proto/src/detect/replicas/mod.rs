@@ -168,8 +168,6 @@ pub struct Replicas {
     pub verdicts: VerdictTable,
     pub late_arrivals: LateArrivals,
     pub partial: PartialReplica,
-    /// The highest event time received from another origin since the start.
-    newest_peer_event_ms: Option<i64>,
     /// The length of the decider's queue.
     pub queued_candidate_count: usize,
     /// See [`crate::log::LogStore::is_awaiting_reads`].
@@ -357,10 +355,6 @@ impl Replicas {
     pub fn index_facts(&mut self, context: &mut Context, log: LogId, facts: &[Fact]) {
         context.counters.merged_contributions +=
             (facts.iter().filter(|fact| !fact.contribution.is_mark())).count() as u64;
-        if log.origin != context.identity.node {
-            let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();
-            self.newest_peer_event_ms = self.newest_peer_event_ms.max(newest_ms);
-        }
         if context.is_own_site(log.site) {
             self.partial.record_facts(context, facts);
         }

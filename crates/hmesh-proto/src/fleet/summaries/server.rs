@@ -75,7 +75,7 @@ fn serves_own_site(context: &Context) -> bool {
     is_shore_node(&context.identity)
         && context.membership.is_ready()
         && (context.membership.is_archive()
-            || context.config.has_leaves && context.logs.has_history_from(i64::MIN)
+            || context.logs.has_history_from(i64::MIN)
             || get_own_servers(context).contains(&context.identity.node))
 }
 

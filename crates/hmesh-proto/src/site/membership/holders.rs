@@ -6,7 +6,7 @@ use hmesh_identity::NodeId;
 
 use super::probe::{Demotion, MemberStatus};
 use super::{Membership, View};
-use crate::placement::{REPLICA_COUNT, TREE_FANOUT, compute_rank_key, count_delegates};
+use crate::placement::{REPLICA_COUNT, compute_rank_key};
 use crate::wire::HistoryState;
 
 /// A holder of a lower tier is preferred as a decider and as a parent.
@@ -54,14 +54,6 @@ impl View {
     pub fn rank_deciders(&self, key_hash: u64) -> Vec<NodeId> {
         let mut deciders = self.rank_core(key_hash);
         deciders.truncate(self.ready_count);
-        let others = self
-            .holders
-            .iter()
-            .take(self.ready_count)
-            .skip(self.core.len());
-        if self.holders.len() == self.order.len() {
-            deciders.extend(crate::placement::rank_nodes(key_hash, others.copied()));
-        }
         deciders
     }
 }
@@ -110,32 +102,19 @@ impl Membership {
                 stand_ins.extend((is_first && !has_role(node)).then_some(*node));
             }
         }
-        let mut core_tiers =
+        let core_tiers =
             Vec::from_iter((core.iter()).map(|node| Tier::from_status(self.get_status(*node))));
         let delegates = view.get_delegates();
         let mut offered_servers = match view.open.is_empty() {
             true => delegates.to_vec(),
             false => view.get_servers().to_vec(),
         };
-        if self.has_leaves {
-            offered_servers.retain(|node| holders.contains(node));
-            if !offered_servers.iter().all(|node| self.lacks_history(*node)) {
-                offered_servers.retain(|node| !self.lacks_history(*node));
-            }
-        } else {
-            (holders, stand_ins) = (view.order.clone(), Vec::new());
-            let core_count = count_delegates(view.enrolled_count).max(1 + TREE_FANOUT);
-            core = view.order.iter().copied().take(core_count).collect();
-            core_tiers = Vec::from_iter((0..core.len()).map(|index| Tier {
-                is_starting: index >= view.ready_count,
-                ..Tier::default()
-            }));
+        offered_servers.retain(|node| holders.contains(node));
+        if !offered_servers.iter().all(|node| self.lacks_history(*node)) {
+            offered_servers.retain(|node| !self.lacks_history(*node));
         }
         let mut complete_holders = holders.clone();
-        complete_holders.retain(|node| match self.has_leaves {
-            true => self.get_status(*node).is_complete(),
-            false => self.get_status(*node).is_ready,
-        });
+        complete_holders.retain(|node| self.get_status(*node).is_complete());
         let view = &mut self.view;
         (view.holders, view.stand_ins, view.complete_holders) =
             (holders, stand_ins, complete_holders);

@@ -148,7 +148,6 @@ pub struct Membership {
     pub suspicion_count: u64,
     credentials: Credentials,
     advertised: Option<SocketAddr>,
-    has_leaves: bool,
     archive_count: usize,
     members: BTreeMap<NodeId, Member>,
     /// Includes every member that is not settled, so that no periodic task reads all members.
@@ -209,7 +208,6 @@ impl Membership {
             advertised: config
                 .advertise
                 .filter(|address| !address.ip().is_unspecified()),
-            has_leaves: config.has_leaves,
             archive_count: config.archive_count,
             credentials,
             unsettled: members.keys().copied().collect(),

@@ -9,7 +9,6 @@ use hmesh_identity::NodeId;
 use super::Membership;
 use super::member::Member;
 use super::probe::{Demotion, MemberStatus};
-use crate::placement::count_parents;
 
 /// A shorter delay is ordinary scheduling.
 pub const MIN_LATENESS_MS: i64 = 100;
@@ -103,15 +102,8 @@ impl Membership {
 
     /// Whether others depend on this node, and the site has fewer than a third demoted as slow.
     fn may_demote_itself(&self) -> bool {
-        let (view, node) = (&self.view, self.credentials.identity().node);
-        let holder_count = match self.has_leaves {
-            true => 0,
-            false => count_parents(view.order.len()),
-        };
-        view.slow_count < (view.order.len() / 3).clamp(1, MAX_DEMOTED_COUNT)
-            && (view.order[..holder_count].contains(&node)
-                || self.has_role()
-                || view.get_servers().contains(&node))
+        let view = &self.view;
+        view.slow_count < (view.order.len() / 3).clamp(1, MAX_DEMOTED_COUNT) && self.has_role()
     }
 
     /// Returns [`Demotion::Slow`] while this node must rank after the prompt members.

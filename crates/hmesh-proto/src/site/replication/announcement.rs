@@ -162,13 +162,8 @@ impl Replicator {
     }
 
     pub(super) fn detect_stalled_announcement(&mut self, context: &Context, replicas: &Replicas) {
-        let pause_count = if context.membership.is_in_core() {
-            1
-        } else {
-            3
-        };
         self.announced.is_stalled = self.lacks_announced_evidence()
-            && self.has_backlog_stopped(context, replicas, pause_count * BACKLOG_PAUSE_MS);
+            && self.has_backlog_stopped(context, replicas, BACKLOG_PAUSE_MS);
     }
 
     /// Forgets the announced positions that have arrived, or are no longer expected to.

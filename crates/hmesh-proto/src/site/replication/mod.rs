@@ -6,7 +6,6 @@
 //! vouches for a range, so none can hide a gap.
 
 mod announcement;
-mod backlog_backoff;
 mod backlog_source;
 mod duplicate_verdicts;
 mod early_upload;
@@ -33,7 +32,6 @@ use hmesh_api::ConnectionId;
 use hmesh_identity::{Role, SiteId, Uplink};
 
 use self::announcement::AnnouncedEvidence;
-pub use self::backlog_backoff::{BACKOFF_DURATION_MS, BacklogBackoff};
 use self::backlog_source::{BacklogOffer, BacklogSource};
 pub use self::early_upload::EarlyUpload;
 use self::early_upload::LiveChanges;

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hmesh_correlate::{Rate, TokenBucket};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
@@ -12,7 +11,7 @@ use super::urgent_upload::UrgentUpload;
 use super::verdict_queue::{VerdictClass, VerdictQueue};
 use super::verdict_relay::VerdictRelay;
 use super::{ChangeClass, is_within_range_limit};
-use crate::link::{Shares, SiteStatusCursor, Urgency};
+use crate::link::{Shares, SiteStatusCursor};
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Piece, Position, Stream};
 use crate::wire::{Priority, Purpose};
 
@@ -37,11 +36,6 @@ const URGENT_CLASS: usize = 2;
 const BACKLOG_WEIGHTS: [u64; 2] = [8, 1];
 /// The weight of a diverted log's evidence. It is live, and a fifteenth of the size of a storm's verdicts.
 const DIVERTED_WEIGHT: usize = 32;
-/// Significant changes beyond this rate wait for the next batch. The core decides without that delay.
-const UNBATCHED_CHANGE_RATE: Rate = Rate {
-    interval_ms: 1000,
-    burst: 16,
-};
 
 fn get_first_log(site: SiteId, stream: Stream) -> LogId {
     LogId {
@@ -85,9 +79,6 @@ pub struct Outbound {
     /// How long the head of an open evidence chunk may lag behind its entries. A head is five
     /// times the size of a contribution.
     pub head_deferral_ms: i64,
-    /// The interval between batches of routine evidence; with 0, every message takes all of it.
-    pub batch_interval_ms: i64,
-    last_batch_ms: i64,
     /// The logs that the peer may not know, for each priority: the channels overtake each other.
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
     /// The next `EvidenceFollows`, which precedes all further live pieces.
@@ -129,7 +120,6 @@ pub struct Outbound {
     /// The logs that had the last turn in each class of the backlog.
     last_backlog_logs: [Option<LogId>; 2],
     pub(super) urgent_upload: UrgentUpload,
-    unbatched_changes: TokenBucket,
 }
 
 /// Returns the chunks of `missing` that a new subscription sends on the live channel: the last of
@@ -185,8 +175,6 @@ impl Outbound {
             purpose,
             site_status: SiteStatusCursor::default(),
             head_deferral_ms: 0,
-            batch_interval_ms: 0,
-            last_batch_ms: 0,
             deferred_heads_ms: FxHashMap::default(),
             head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
@@ -213,7 +201,6 @@ impl Outbound {
             omitted: Coverage::default(),
             last_backlog_logs: [None; 2],
             urgent_upload: UrgentUpload::default(),
-            unbatched_changes: TokenBucket::default(),
         };
         for chunk in recent_chunks {
             outbound.queue_head(chunk);
@@ -236,9 +223,9 @@ impl Outbound {
         self.purpose == Purpose::Uplink && !self.to_dialler
     }
 
-    /// Whether the peer refuses entries that no head covers: heads are not deferred up the tree.
+    /// Whether the peer refuses entries that no head covers: heads are not deferred in the tree.
     pub fn needs_heads(&self) -> bool {
-        self.purpose == Purpose::Tree && !self.to_dialler
+        self.purpose == Purpose::Tree
     }
 
     pub(super) fn get_held_by_peer(&self) -> &Coverage {
@@ -285,21 +272,6 @@ impl Outbound {
                         || self.verdict_relay.has_pieces()
                 }
             }
-    }
-
-    /// Returns the time of the next batch if routine evidence has to wait for it. Batches are
-    /// aligned, so that one wake-up serves all subscriptions.
-    pub fn find_next_batch_ms(&self, clock_ms: i64) -> Option<i64> {
-        let batch_number = self.last_batch_ms.checked_div(self.batch_interval_ms)?;
-        let due_ms = (batch_number + 1) * self.batch_interval_ms;
-        let may_wait =
-            self.is_caught_up[Priority::Live as usize] && self.live.len() < MAX_LIVE_CHUNKS / 2;
-        (may_wait && due_ms > clock_ms).then_some(due_ms)
-    }
-
-    /// Records that all live evidence has been sent.
-    pub fn record_batch(&mut self, clock_ms: i64) {
-        self.last_batch_ms = clock_ms;
     }
 
     /// Returns the channel for a change that arrived with `priority`. On an uplink, it also depends
@@ -356,18 +328,6 @@ impl Outbound {
             let offset = self.live.remove(chunk).map_or(0, |pending| pending.offset);
             (self.backlog).insert(chunk.log, chunk.get_range_from(offset.min(last_offset)));
             self.diverted_logs.insert(chunk.log, clock_ms);
-        }
-    }
-
-    /// Returns `urgency`, or `Routine` for a change that exceeds [`UNBATCHED_CHANGE_RATE`].
-    pub fn limit_urgency(&mut self, urgency: Urgency, clock_ms: i64) -> Urgency {
-        let is_batched = urgency == Urgency::Urgent
-            && self.batch_interval_ms > 0
-            && !(self.unbatched_changes).take_token(UNBATCHED_CHANGE_RATE, clock_ms);
-        if is_batched {
-            Urgency::Routine
-        } else {
-            urgency
         }
     }
 
@@ -511,10 +471,9 @@ impl Outbound {
         }
     }
 
-    /// On an uplink or between batches, sends what is pending of `chunk` ahead of other evidence.
+    /// On an uplink, sends what is pending of `chunk` ahead of other evidence.
     pub fn prioritize_chunk(&mut self, chunk: ChunkId) {
-        let has_queue = self.is_satellite_upload() || self.batch_interval_ms > 0;
-        if !has_queue || self.urgent.len() >= MAX_LIVE_CHUNKS {
+        if !self.is_satellite_upload() || self.urgent.len() >= MAX_LIVE_CHUNKS {
             return;
         }
         self.promote_chunk(chunk);

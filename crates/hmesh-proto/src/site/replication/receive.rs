@@ -6,7 +6,6 @@ use super::Replicator;
 use crate::context::{Context, get_retention_time};
 use crate::link::{SubscriptionKey, get_site_keys, is_dialled};
 use crate::log::{Appended, ChunkId, Coverage, Piece, Position, Refusal};
-use crate::placement::TREE_FANOUT;
 use crate::wire::{Message, SyncMessage};
 
 /// The shortest interval between two requests for one chunk on one link.
@@ -43,11 +42,8 @@ impl Replicator {
             context.count_drop("record_unsolicited");
             return None;
         }
-        // Inside a site, heads are deferred only downward, and only beyond the core.
-        let may_lack_head = !context.is_own_site(log.site)
-            || is_carried
-                && is_dialled(connection)
-                && context.membership.view.enrolled_count > 1 + TREE_FANOUT;
+        // Only an uplink defers heads.
+        let may_lack_head = !context.is_own_site(log.site);
         let signed_count = piece
             .head
             .and_then(|head| head.entry_count.checked_sub(piece.offset));

@@ -11,7 +11,7 @@ use super::urgency::MIN_URGENT_LEVEL;
 use super::verdict_queue::VerdictClass;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
-use crate::link::{Links, SubscriptionKey, Urgency, get_site_keys, is_dialled};
+use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
 use crate::log::{Appended, ChunkId, Coverage, LogStore, MAX_EXPIRED_READS, Piece};
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
@@ -101,19 +101,6 @@ fn take_piece(
     None
 }
 
-fn schedule_flush(
-    links: &mut Links,
-    connection: ConnectionId,
-    outbound: &Outbound,
-    urgency: Urgency,
-) {
-    let may_wait = urgency == Urgency::Routine && !outbound.has_pending(Priority::Backlog);
-    match outbound.find_next_batch_ms(links.clock_ms) {
-        Some(due_ms) if may_wait => links.schedule_flush_at(connection, due_ms),
-        _ => links.schedule_flush(connection, urgency),
-    }
-}
-
 /// Asks the gateway of `site` for deferred heads, back along the path of its live evidence.
 pub fn request_heads(
     context: &mut Context,
@@ -191,14 +178,13 @@ impl Replicator {
                 outbound.urgent_upload.chunks.insert(change.chunk);
                 continue;
             }
-            let granted = outbound.limit_urgency(urgency, context.clock_ms);
-            if granted != Urgency::Routine && priority == Priority::Live {
+            if urgency != Urgency::Routine && priority == Priority::Live {
                 outbound.prioritize_chunk(change.chunk);
             }
             if urgency == Urgency::Urgent && priority == Priority::Live {
                 outbound.queue_deferred_head(change.chunk);
             }
-            schedule_flush(&mut context.links, *connection, outbound, granted);
+            context.links.schedule_flush(*connection, urgency);
         }
     }
 
@@ -251,7 +237,6 @@ impl Replicator {
             let message = self.announced.build_message(context, site, positions);
             context.links.send(connection, Message::Sync(site, message));
         }
-        let next_batch_ms = outbound.find_next_batch_ms(context.clock_ms);
         let mut skipped = SkippedChunks::default();
         while let Some(link) = context
             .links
@@ -266,7 +251,7 @@ impl Replicator {
                 && !outbound.has_storm()
                 && link.is_live_congested();
             let admission = LiveAdmission {
-                includes_routine: next_batch_ms.is_none() && !is_routine_held,
+                includes_routine: !is_routine_held,
                 includes_storms: link.has_storm_window(),
             };
             let mut batch = Vec::new();
@@ -305,15 +290,8 @@ impl Replicator {
         {
             send_expired_positions(context, key, skipped.positions);
         }
-        if priority == Priority::Live {
-            if outbound.is_satellite_upload() {
-                outbound.divert_busy_logs(context.clock_ms);
-            }
-            match (next_batch_ms, outbound.has_pending(priority)) {
-                (Some(due_ms), true) => context.links.schedule_flush_at(connection, due_ms),
-                (None, false) if has_sent => outbound.record_batch(context.clock_ms),
-                _ => {}
-            }
+        if priority == Priority::Live && outbound.is_satellite_upload() {
+            outbound.divert_busy_logs(context.clock_ms);
         }
         if !outbound.has_pending(priority)
             && !std::mem::replace(&mut outbound.is_caught_up[priority as usize], true)
@@ -339,7 +317,7 @@ impl Replicator {
                 && (context.links.get(*connection)).is_some_and(|link| !link.is_live_congested());
             let advance_ms = i64::from(has_spare_capacity) * outbound.head_deferral_ms / 2;
             if outbound.queue_due_heads(context.clock_ms + advance_ms) {
-                schedule_flush(&mut context.links, *connection, outbound, Urgency::Routine);
+                context.links.schedule_flush(*connection, Urgency::Routine);
             }
         }
     }

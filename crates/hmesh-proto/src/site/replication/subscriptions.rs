@@ -53,13 +53,6 @@ impl Replicator {
             .map(|(key, outbound)| (key.1, &mut outbound.site_status))
     }
 
-    /// Sets how long heads and routine evidence may wait for the subscriber of `key`.
-    pub fn set_delays(&mut self, key: SubscriptionKey, head_ms: i64, batch_ms: i64) {
-        if let Some(outbound) = self.outbound.get_mut(&key) {
-            (outbound.head_deferral_ms, outbound.batch_interval_ms) = (head_ms, batch_ms);
-        }
-    }
-
     /// Sends `CaughtUp` again to every subscriber to this node's site.
     pub fn repeat_caught_up(&mut self, context: &mut Context) {
         for (key, outbound) in self

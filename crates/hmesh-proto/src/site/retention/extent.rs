@@ -2,7 +2,6 @@
 
 use hmesh_identity::NodeId;
 
-use super::archive_sync::exchange_logs;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::link::is_dialled;
@@ -12,8 +11,8 @@ use crate::routing::{
     get_role_index, list_complete_holders, partition_other_archives, serves_history,
 };
 use crate::site::replication::Replicator;
-use crate::site::tree::is_index_current;
-use crate::wire::{HistoryState, Purpose};
+use crate::site::tree::{is_index_current, require_member_link};
+use crate::wire::{HistoryState, Priority, Purpose};
 
 /// A node keeps the history for as long as it had its role, up to this time. A role often returns.
 pub(super) const ROLE_LINGER_MS: i64 = 120_000;
@@ -51,6 +50,26 @@ fn has_incomplete_parent(context: &Context, replicator: &Replicator) -> bool {
                         && context.membership.lacks_history(peer.node)
                 })
         })
+}
+
+/// Keeps a subscription with the member `source`. Returns whether both directions have caught up.
+fn exchange_logs(context: &mut Context, replicator: &mut Replicator, source: NodeId) -> bool {
+    let site = context.identity.site;
+    // A second subscription with a child would bring its backlog twice.
+    let child = (replicator.find_inbound(site, Purpose::Tree).into_iter()).find(|connection| {
+        !is_dialled(*connection)
+            && (context.links.get_peer(*connection)).is_some_and(|peer| peer.node == source)
+    });
+    let Some(connection) = child.or_else(|| require_member_link(context, source)) else {
+        return false;
+    };
+    let key = (site, connection);
+    replicator.require_subscription(context, key, Purpose::Tree);
+    (replicator.get_inbound(&key)).is_some_and(|inbound| inbound.is_caught_up())
+        && (replicator.get_outbound(&key))
+            .is_some_and(|outbound| !outbound.has_pending(Priority::Backlog))
+        && (context.links.get(connection))
+            .is_some_and(|link| link.count_bytes_in_flight(Priority::Backlog) == 0)
 }
 
 impl ExtentSelector {

@@ -1,9 +1,9 @@
 //! Expiry of logs and indexes, and the disk budget.
 //!
 //! A site's archives keep all its logs for the retention period, and the site refuses events when
-//! they are full. Every other node keeps its own logs, and its peers' above a *floor*.
+//! they are full. Its other holders keep as much as their budgets allow, which is everything above a *floor*.
+//! A leaf keeps its own logs.
 
-mod archive_sync;
 mod budget;
 mod delivery;
 mod extent;
@@ -13,7 +13,7 @@ mod release;
 mod site_retentions;
 
 use hmesh_api::{ConnectionId, Problem, SubmitError};
-use hmesh_identity::{Identity, NodeId, Role, SiteId};
+use hmesh_identity::{Identity, Role, SiteId};
 
 use self::budget::{Budget, RELEASE_PERCENT, get_share_bytes};
 use self::delivery::Deliveries;
@@ -221,16 +221,11 @@ impl Retention {
             }
             if self.was_limited
                 || !context.membership.has_archive_budget()
-                || context.config.has_leaves && !context.logs.has_history_from(i64::MIN)
+                || !context.logs.has_history_from(i64::MIN)
             {
                 replicator.relay_verdicts(context);
             }
         }
-    }
-
-    /// Passes a member's answer to `RequestHeld`.
-    pub fn handle_held(&mut self, node: NodeId, held: &Coverage) {
-        self.floor.archive_sync.handle_held(node, held);
     }
 
     /// Makes the next pass read the settlement logs again.

@@ -93,7 +93,7 @@ impl ArchivePoll {
 
     pub(super) fn poll_archives(&mut self, context: &mut Context) {
         let view = &context.membership.view;
-        if !context.config.has_leaves || view.enrolled_count <= view.archives.len() {
+        if view.enrolled_count <= view.archives.len() {
             return;
         }
         if context.clock_ms >= self.next_round_ms {

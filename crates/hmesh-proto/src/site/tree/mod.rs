@@ -1,8 +1,9 @@
-//! Broadcast inside a site: Plumtree's eager push and lazy repair, on a computed tree.
+//! The tree inside a site: Plumtree's eager push and lazy repair, on a computed tree.
 //!
-//! Every node subscribes, in both directions, to the parent that its view gives it. Those links
-//! are reliable streams that begin with an exchange of coverage, so a changed tree repairs itself.
-//! The `repair` module covers the remaining losses.
+//! The first member is the root, the other holders are its children, and each leaf is the child of a
+//! holder. Every node subscribes, in both directions, to the parent that its view gives it, and a filter
+//! keeps other members' evidence from a leaf. Those links are reliable streams that begin with an exchange
+//! of coverage, so a changed tree repairs itself. The `repair` module covers the remaining losses.
 
 mod archived;
 mod members;
@@ -21,13 +22,9 @@ pub use self::repair::handle_summary_request;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::link::{LinkKind, get_site_keys, is_dialled};
-use crate::placement::{TREE_FANOUT, find_parent, rank_nodes};
-use crate::routing::get_role_index;
 use crate::site::replication::{Inbound, Replicator};
-use crate::timing::BATCH_INTERVAL_MS;
 use crate::wire::Purpose;
 
-const HEAD_DEFERRAL_MS: i64 = 4 * BATCH_INTERVAL_MS;
 /// A parent that does not complete a handshake in this time is checked by probes.
 const SLOW_DIAL_MS: i64 = 100;
 /// A starting node that finds no ready peer in this time continues with the peers that it has.
@@ -65,59 +62,14 @@ pub fn require_member_link(context: &mut Context, node: NodeId) -> Option<Connec
     (context.links.get_peer(connection)?.node == node).then_some(connection)
 }
 
-/// Returns how long routine evidence may wait for a batch on its way to this node.
-pub fn get_batch_delay_ms(context: &Context) -> i64 {
-    i64::from(!context.config.has_leaves && !context.membership.is_in_core()) * BATCH_INTERVAL_MS
-}
-
-/// Slows the links toward children outside the core, which decide only if all of the core
-/// fails to. Heads and routine evidence are deferred once, on the hop that leaves the core.
-fn pace_children(context: &mut Context, replicator: &mut Replicator) {
-    let view = &context.membership.view;
-    // Other sites get the site's evidence from its servers, wherever those rank. A wiped archive
-    // ranks last, and has the longest backlog.
-    let is_prompt = |node: &NodeId| {
-        [view.get_core(), view.get_servers(), &view.archives]
-            .iter()
-            .any(|nodes| nodes.contains(node))
-    };
-    let is_in_core = is_prompt(&context.identity.node);
-    let subscriptions = replicator.iter_outbound(get_site_keys(context.identity.site));
-    let children = subscriptions.filter(|(_, outbound)| outbound.purpose == Purpose::Tree);
-    for key in Vec::from_iter(children.map(|(key, _)| *key)) {
-        if !is_dialled(key.1)
-            && let Some(link) = context.links.get_mut(key.1)
-        {
-            link.is_peripheral = link
-                .peer
-                .as_ref()
-                .is_some_and(|peer| !is_prompt(&peer.node));
-            let (head_ms, batch_ms) = if is_in_core && link.is_peripheral {
-                (HEAD_DEFERRAL_MS, BATCH_INTERVAL_MS)
-            } else {
-                (0, 0)
-            };
-            replicator.set_delays(key, head_ms, batch_ms);
-        }
-    }
-}
-
-/// A server outside the core takes a parent in it, so that its evidence waits for no batch.
+/// Returns the root for a holder, and for a leaf the holder that it prefers.
 pub fn select_parent(context: &Context) -> Option<NodeId> {
     let (view, node) = (&context.membership.view, context.identity.node);
-    if context.config.has_leaves {
-        let parents = match context.is_leaf() {
-            true => view.rank_core(node.0),
-            false => view.order[..view.own_index.min(1)].to_vec(),
-        };
-        return parents.into_iter().find(|parent| *parent != node);
-    }
-    if !context.membership.is_in_core() && view.get_servers().contains(&node) {
-        return rank_nodes(node.0, view.get_core().iter().copied())
-            .first()
-            .copied();
-    }
-    find_parent(&view.order, get_role_index(context))
+    let parents = match context.is_leaf() {
+        true => view.rank_core(node.0),
+        false => view.order[..view.own_index.min(1)].to_vec(),
+    };
+    parents.into_iter().find(|parent| *parent != node)
 }
 
 /// On a root, returns the first of its children in its own view that does not subscribe to it.
@@ -127,13 +79,7 @@ fn find_absent_child(context: &Context, replicator: &Replicator) -> Option<NodeI
         .filter(|(key, outbound)| outbound.purpose == Purpose::Tree && !is_dialled(key.1))
         .filter_map(|(key, _)| Some(context.links.get_peer(key.1)?.node))
         .collect();
-    let mut children = context
-        .membership
-        .view
-        .holders
-        .iter()
-        .skip(1)
-        .take(TREE_FANOUT);
+    let mut children = context.membership.view.holders.iter().skip(1);
     children.find(|node| !subscribers.contains(node)).copied()
 }
 
@@ -197,10 +143,6 @@ impl Tree {
             if let Some(connection) = require_member_link(context, parent) {
                 self.parent = Some((parent, context.clock_ms));
                 replicator.require_subscription(context, (site, connection), Purpose::Tree);
-                let is_leaf = replicator.iter_outbound(..).count() == 1;
-                if let Some(link) = context.links.get_mut(connection) {
-                    link.is_peripheral = is_leaf && !context.config.has_leaves;
-                }
             } else if context.clock_ms - linked_ms >= SLOW_DIAL_MS {
                 context.membership.check_member(parent, true);
             }
@@ -212,9 +154,6 @@ impl Tree {
             && let Some(connection) = require_member_link(context, successor)
         {
             replicator.require_subscription(context, (site, connection), Purpose::Tree);
-        }
-        if !context.config.has_leaves {
-            pace_children(context, replicator);
         }
         self.archive_poll.poll_archives(context);
         self.roster_relay.send_changes(context, replicator);

@@ -11,17 +11,14 @@ use rand::seq::IndexedRandom;
 
 use super::archived::{is_peer_evidence, select_unarchived};
 use super::members::{compare_members, request_addresses};
-use super::{Tree, get_batch_delay_ms, require_member_link};
+use super::{Tree, require_member_link};
 use crate::context::Context;
 use crate::link::{get_site_keys, is_dialled};
 use crate::log::Coverage;
-use crate::site::replication::{
-    BACKOFF_DURATION_MS, Replicator, find_leaf_filter, select_unneeded_positions,
-};
-use crate::timing::BATCH_INTERVAL_MS;
+use crate::site::replication::{Replicator, find_leaf_filter, select_unneeded_positions};
 use crate::wire::{Message, Priority, Purpose, SiteMessage};
 
-const SUMMARY_INTERVAL_MS: i64 = 2 * BATCH_INTERVAL_MS;
+const SUMMARY_INTERVAL_MS: i64 = 2000;
 /// Longer than the tree needs to replace a dead node; a shorter timeout causes constant grafts.
 const PULL_TIMEOUT_MS: i64 = 1700;
 const GRAFT_DURATION_MS: i64 = 3 * SUMMARY_INTERVAL_MS;
@@ -167,11 +164,9 @@ impl Tree {
         missing: &Coverage,
     ) -> bool {
         let deferred_ms = self.graft_deferred_ms.unwrap_or(context.clock_ms);
-        let backoff_ms = i64::from(!context.membership.is_in_core()) * BACKOFF_DURATION_MS;
         let is_deferred = replicator.is_any_evidence_in_transit()
             && replicator.is_evidence_announced(missing)
-            && context.clock_ms - deferred_ms
-                < MAX_GRAFT_DEFERRAL_MS + backoff_ms + context.links.slack_ms;
+            && context.clock_ms - deferred_ms < MAX_GRAFT_DEFERRAL_MS + context.links.slack_ms;
         self.graft_deferred_ms = is_deferred.then_some(deferred_ms);
         !is_deferred && !missing.is_empty()
     }
@@ -207,9 +202,7 @@ impl Tree {
                 peer.grafted_until_ms = context.clock_ms + GRAFT_DURATION_MS;
             }
             if peer.missing.is_none() && !peer.newly_missing.is_empty() {
-                let batch_delay_ms = get_batch_delay_ms(context);
-                let pull_ms =
-                    context.clock_ms + PULL_TIMEOUT_MS + batch_delay_ms + context.links.slack_ms;
+                let pull_ms = context.clock_ms + PULL_TIMEOUT_MS + context.links.slack_ms;
                 peer.missing = Some((std::mem::take(&mut peer.newly_missing), pull_ms));
             }
             if peer.grafted_until_ms > context.clock_ms {
