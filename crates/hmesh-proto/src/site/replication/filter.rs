@@ -14,8 +14,8 @@ use crate::wire::Purpose;
 
 /// Selects the logs that a leaf takes from its parent.
 pub struct LeafFilter {
-    node: NodeId,
-    needs_verdicts: bool,
+    pub(super) node: NodeId,
+    pub(super) needs_verdicts: bool,
     /// The origins of the logs that the leaf held at its subscription.
     held_origins: BTreeSet<NodeId>,
 }

@@ -16,6 +16,7 @@ mod outbound;
 mod partial_expiry;
 mod receive;
 mod recent;
+mod recipients;
 mod refill;
 mod resumption;
 mod send;
@@ -155,6 +156,7 @@ impl Inbound {
 pub struct Replicator {
     inbound: BTreeMap<SubscriptionKey, Inbound>,
     outbound: BTreeMap<SubscriptionKey, Outbound>,
+    recipients: recipients::Recipients,
     /// For each vessel, the mirrors whose backlog its gateway was told to omit.
     backlog_senders: BTreeMap<SiteId, Vec<ConnectionId>>,
     announced: AnnouncedEvidence,
@@ -182,6 +184,7 @@ impl Replicator {
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
         self.inbound.retain(|key, _| key.1 != connection);
         self.outbound.retain(|key, _| key.1 != connection);
+        self.recipients.remove_link(connection);
     }
 
     pub fn record_urgent_chunk(&mut self, chunk: ChunkId) {
@@ -349,6 +352,8 @@ impl Replicator {
                     }
                 }
                 let is_to_holder = outbound.is_to_holder();
+                self.recipients
+                    .add_subscription(key, outbound.leaf.as_ref());
                 self.outbound.insert(key, outbound);
                 context.links.schedule_flush(connection, Urgency::Immediate);
                 if !is_dialled(connection) {

@@ -1,5 +1,7 @@
 //! Turning pending positions into messages.
 
+use std::ops::Bound;
+
 use hmesh_api::ConnectionId;
 use hmesh_identity::SiteId;
 
@@ -11,7 +13,7 @@ use super::urgency::MIN_URGENT_LEVEL;
 use super::verdict_queue::VerdictClass;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
-use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
+use crate::link::{SubscriptionKey, Urgency, is_dialled};
 use crate::log::{Appended, ChunkId, Coverage, LogStore, MAX_EXPIRED_READS, Piece};
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
@@ -139,15 +141,15 @@ impl Replicator {
             let is_urgent = verdict.map_or(class.fleet_urgency == Urgency::Urgent, |_| is_recent);
             self.live_changes.record_change(context, change, is_urgent);
         }
-        for ((_, connection), outbound) in self
-            .outbound
-            .range_mut(get_site_keys(change.chunk.log.site))
-        {
-            if Some(*connection) == source
+        for connection in self.recipients.iter_connections(change.chunk.log) {
+            let Some(outbound) = self.outbound.get_mut(&(change.chunk.log.site, connection)) else {
+                continue;
+            };
+            if Some(connection) == source
                 || !outbound.carries_log(change.chunk.log)
                 || priority == Priority::Backlog
                     && outbound.purpose == Purpose::Tree
-                    && is_below_floor(context, *connection, change.chunk)
+                    && is_below_floor(context, connection, change.chunk)
             {
                 continue;
             }
@@ -162,7 +164,7 @@ impl Replicator {
                     Some(VerdictClass { level, .. }) => {
                         is_recent
                             && level >= MIN_URGENT_LEVEL
-                            && (context.links.get(*connection)).is_some_and(|link| {
+                            && (context.links.get(connection)).is_some_and(|link| {
                                 outbound
                                     .urgent_upload
                                     .has_budget(link, true, context.clock_ms)
@@ -184,7 +186,7 @@ impl Replicator {
             if urgency == Urgency::Urgent && priority == Priority::Live {
                 outbound.queue_deferred_head(change.chunk);
             }
-            context.links.schedule_flush(*connection, urgency);
+            context.links.schedule_flush(connection, urgency);
         }
     }
 
@@ -196,15 +198,18 @@ impl Replicator {
         priority: Priority,
         is_feed_scanning: bool,
     ) -> bool {
-        let keys: Vec<SubscriptionKey> = self
-            .outbound
-            .keys()
-            .filter(|key| key.1 == connection)
-            .copied()
-            .collect();
-        keys.into_iter().fold(false, |has_sent, key| {
-            self.flush_subscription(context, key, priority, is_feed_scanning) | has_sent
-        })
+        // A holder has many subscriptions, but to few sites.
+        let (mut has_sent, mut next_key) = (false, self.outbound.keys().next().copied());
+        while let Some((site, _)) = next_key {
+            has_sent |=
+                self.flush_subscription(context, (site, connection), priority, is_feed_scanning);
+            let later = (
+                Bound::Excluded((site, ConnectionId(u64::MAX))),
+                Bound::Unbounded,
+            );
+            next_key = self.outbound.range(later).next().map(|(key, _)| *key);
+        }
+        has_sent
     }
 
     fn flush_subscription(
