@@ -317,10 +317,15 @@ impl CopyFinder {
         // A starting node may have yet to get its entries back.
         let is_indexed =
             parts.replicas.is_indexed_from(site, start_ms) && parts.context.has_own_logs();
+        // The index has no facts below the floor. That matters only if no holder has them either.
+        let is_below_floor = parts.context.membership.view.complete_holders.is_empty()
+            && (query.events.first())
+                .is_some_and(|event| event.time_ms < parts.context.logs.history.floor_ms);
         self.finish_step(parts, step, |context, task, _| {
             task.add_proof(context, positions);
-            task.answer.is_partial |=
-                !is_indexed || (context.logs).has_unreadable(|log| log.stream == Stream::Withheld);
+            task.answer.is_partial |= !is_indexed
+                || is_below_floor
+                || (context.logs).has_unreadable(|log| log.stream == Stream::Withheld);
             // The deleted flood of another key hides only the episodes that precede their rule.
             if let Some(time_ms) =
                 deleted_until_ms.filter(|_| is_flooded || task.precedes_rule_change())
