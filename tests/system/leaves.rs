@@ -32,11 +32,7 @@ fn read_metric(fleet: &Fleet, node: &str, name: &str) -> f64 {
 }
 
 fn start_fleet(sizes: &[(&str, u16, usize)]) -> LeafFleet {
-    let fleet = Fleet::create(sizes, &read_test_rules());
-    for node in fleet.cluster.get_layout().get_nodes() {
-        (fleet.cluster.set_mesh_setting(node, "has_leaves", true)).unwrap();
-    }
-    fleet.cluster.start_all().unwrap();
+    let fleet = Fleet::start(sizes);
     let mut nodes = fleet.list_nodes();
     nodes.truncate(sizes[0].2);
     let (mut archives, mut leaves): (Vec<_>, Vec<_>) = Default::default();

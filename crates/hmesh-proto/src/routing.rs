@@ -77,7 +77,7 @@ pub fn list_other_archives(context: &Context) -> Vec<NodeId> {
 /// Whether other sites get this site's old evidence from this node: as a server, as a gateway or its
 /// standby, or by an upload to a mirror. Archives have these roles if they can fill them.
 pub fn serves_history(context: &Context) -> bool {
-    let servers = context.membership.view.get_servers();
+    let servers = &context.membership.view.possible_servers;
     get_role_index(context) < 2 || servers.contains(&context.identity.node)
 }
 

@@ -809,10 +809,12 @@ fn a_site_that_retires_one_of_three_large_archives_refuses_events_until_it_has_a
     try_submit_event(&mut fleet, 0).unwrap();
 }
 
-/// Returns a port whose small holders 3 and 4 have a floor in the future. Hosts 0 to 2 are its large
+/// Returns a port whose small holders 3 to 6 have a floor in the future. Hosts 0 to 2 are its large
 /// archives, and host 0 has acknowledged three events of the user `archived`.
 fn start_port_with_future_floors() -> Fleet {
     let mut fleet = start_fleet(&[("port", 7)], |host| if host < 3 { 9000 } else { 400 });
+    (0..7).for_each(|host| fleet.hosts[host].config.archive_count = 7);
+    restart_fleet_after(&mut fleet, 0);
     fleet.submit_events(0, &build_key(SMALL_RULE, "archived"), 0..3);
     for _ in 0..4 {
         let mut contributions = build_filler(fleet.now.unix_ms)[..96].to_vec();
@@ -824,7 +826,7 @@ fn start_port_with_future_floors() -> Fleet {
     }
     fleet.run_for(6 * REPAIR_MS);
     let now_ms = fleet.now.unix_ms;
-    assert!((3..5).all(|host| fleet.get_mesh(host).context.logs.history.floor_ms > now_ms));
+    assert!((3..7).all(|host| fleet.get_mesh(host).context.logs.history.floor_ms > now_ms));
     fleet
 }
 

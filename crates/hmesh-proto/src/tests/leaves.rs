@@ -139,8 +139,13 @@ fn a_leaf_sends_its_entries_to_another_holder_if_its_parent_drops_them() {
 
 #[test]
 fn stand_ins_store_only_the_entries_that_three_archives_have_not_confirmed() {
+    (0..8).for_each(|index| check_entries_of_stand_ins(index * 730));
+}
+
+fn check_entries_of_stand_ins(delay_ms: i64) {
     // In a shore site they would be servers too, to which the mirrors return the history.
     let mut fleet = start_site("vessel");
+    fleet.run_for(delay_ms);
     fleet.submit_unrelated(7, 640);
     fleet.run_for(ARCHIVED_MS);
     // What the leaf knows survives its restart.

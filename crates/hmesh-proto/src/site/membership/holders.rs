@@ -87,8 +87,12 @@ impl Membership {
 
     pub(super) fn refresh_holders(&mut self) {
         let view = &self.view;
+        // A small one that became a leaf would have room again, and copy the history over and over.
+        let open = (view.order.iter().copied()).filter(|node| self.get_status(*node).can_serve());
+        let mut possible_servers = Vec::from_iter(open.take(REPLICA_COUNT));
+        possible_servers.extend(view.get_servers());
         let has_role =
-            |node: &NodeId| view.archives.contains(node) || view.get_servers().contains(node);
+            |node: &NodeId| view.archives.contains(node) || possible_servers.contains(node);
         let (mut holders, mut core, mut stand_ins) = (Vec::new(), Vec::new(), Vec::new());
         for (index, node) in view.order.iter().enumerate() {
             let (status, is_first) = (self.get_status(*node), index < REPLICA_COUNT);
@@ -116,6 +120,7 @@ impl Membership {
         let mut complete_holders = holders.clone();
         complete_holders.retain(|node| self.get_status(*node).is_complete());
         let view = &mut self.view;
+        view.possible_servers = possible_servers;
         (view.holders, view.stand_ins, view.complete_holders) =
             (holders, stand_ins, complete_holders);
         (view.core, view.core_tiers, view.offered_servers) = (core, core_tiers, offered_servers);

@@ -94,6 +94,8 @@ pub struct View {
     core: Vec<NodeId>,
     /// One for each of `core`.
     core_tiers: Vec<holders::Tier>,
+    /// The servers, and the first three members that other sites can dial even if their budgets are small.
+    pub possible_servers: Vec<NodeId>,
     /// The servers that other sites are told of.
     pub offered_servers: Vec<NodeId>,
 }

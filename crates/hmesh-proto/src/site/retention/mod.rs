@@ -29,7 +29,7 @@ use crate::fleet::directory::is_shore_node;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::summaries::SummaryServer;
 use crate::log::Coverage;
-use crate::routing::{list_other_archives, serves_history};
+use crate::routing::{get_role_index, list_other_archives};
 use crate::site::replication::{EXPIRED_STATE_NAME, Replicator, review_partial_expiries};
 use crate::storage::Floors;
 use crate::timing::{CLOCK_MARGIN_MS, DAY_MS};
@@ -284,7 +284,9 @@ impl Retention {
     /// Returns what a console must know of this node's disk.
     pub fn list_problems(&self, context: &Context) -> Vec<Problem> {
         let is_limited = self.floor.is_limited(context);
-        let kind = if is_limited && serves_history(context) && !context.membership.is_archive() {
+        let servers = context.membership.view.get_servers();
+        let is_serving = get_role_index(context) < 2 || servers.contains(&context.identity.node);
+        let kind = if is_limited && is_serving && !context.membership.is_archive() {
             Some("history_unavailable")
         } else {
             self.floor.is_short(context).then_some("disk_small")
