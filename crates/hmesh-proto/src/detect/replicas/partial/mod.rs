@@ -383,6 +383,10 @@ impl PartialReplica {
         else {
             return false;
         };
+        // The index would drop those facts again.
+        if times_ms.start < context.logs.history.floor_ms {
+            return false;
+        }
         let last_ms = (times_ms.end.saturating_sub(1)).min(context.unix_ms + MAX_FUTURE_MS);
         let episode = rule.get_episode(key, last_ms.max(VALID_TIMES_MS.start));
         let start_ms = times_ms.start.min(rule.get_evidence_times(&episode).start);
