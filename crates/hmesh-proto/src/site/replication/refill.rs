@@ -72,6 +72,8 @@ fn is_complete(logs: &LogStore, positions: &Coverage) -> bool {
     let mut missing = positions.clone();
     logs.retain_missing(&mut missing);
     missing.subtract(&logs.revoked);
+    // A member may have learned of a revocation just before the gateway, which then refuses nothing.
+    missing.subtract(&logs.select_refused(positions));
     missing.is_empty()
 }
 
@@ -248,7 +250,8 @@ impl Replicator {
         if !self.refill_positions.is_empty()
             && let Some((&key, _)) = subscriptions.find(|(_, inbound)| inbound.refill.is_some())
         {
-            let refused = context.logs.select_refused(&self.refill_positions);
+            let mut refused = context.logs.select_refused(&self.refill_positions);
+            refused.extend(context.logs.revoked.select_common(&self.refill_positions).iter());
             if !refused.is_empty() {
                 self.handle_expired_positions(context, key, &refused);
             }
