@@ -124,11 +124,19 @@ fn find_direct_route(context: &Context, site: SiteId) -> Route {
 /// Returns the next hop toward another `site`: against the flow of its status.
 fn find_site_route(context: &Context, site: SiteId) -> Route {
     let status = (context.directory.sites.get(&site)).and_then(|site| site.site_status.as_ref());
-    (status.map(|(.., connection)| *connection))
-        .filter(|connection| {
-            is_reporting(context, site) && context.links.get(*connection).is_some()
-        })
-        .map_or_else(|| find_direct_route(context, site), Route::Link)
+    let source = (status.map(|(.., connection)| *connection)).filter(|connection| {
+        is_reporting(context, site) && context.links.get(*connection).is_some()
+    });
+    // After a change of uplink, two mirrors can each have the vessel's latest status from the other.
+    let is_relayed = |connection: &ConnectionId| {
+        context.directory.is_vessel(site)
+            && (context.links.get_peer(*connection)).is_some_and(|peer| peer.site != site)
+    };
+    match (source, source.filter(is_relayed).map(|_| find_direct_route(context, site))) {
+        (_, Some(direct @ Route::Link(_))) => direct,
+        (Some(connection), _) => Route::Link(connection),
+        (None, _) => find_direct_route(context, site),
+    }
 }
 
 fn find_owner_route(parts: &mut CopyParts<'_>, key: &Key) -> Route {
