@@ -251,7 +251,13 @@ impl Replicator {
             && let Some((&key, _)) = subscriptions.find(|(_, inbound)| inbound.refill.is_some())
         {
             let mut refused = context.logs.select_refused(&self.refill_positions);
-            refused.extend(context.logs.revoked.select_common(&self.refill_positions).iter());
+            refused.extend(
+                context
+                    .logs
+                    .revoked
+                    .select_common(&self.refill_positions)
+                    .iter(),
+            );
             if !refused.is_empty() {
                 self.handle_expired_positions(context, key, &refused);
             }

@@ -132,7 +132,12 @@ fn find_site_route(context: &Context, site: SiteId) -> Route {
         context.directory.is_vessel(site)
             && (context.links.get_peer(*connection)).is_some_and(|peer| peer.site != site)
     };
-    match (source, source.filter(is_relayed).map(|_| find_direct_route(context, site))) {
+    match (
+        source,
+        source
+            .filter(is_relayed)
+            .map(|_| find_direct_route(context, site)),
+    ) {
         (_, Some(direct @ Route::Link(_))) => direct,
         (Some(connection), _) => Route::Link(connection),
         (None, _) => find_direct_route(context, site),
