@@ -6,4 +6,4 @@
 - Cost: none
 
 A revocation reached one member milliseconds before the refilled entries of the revoked node, and the gateway just after them. The member refused them and kept no certificate. The gateway had refused nothing, so it withdrew
-nothing, and the member served no scores. A node now stops awaiting what it has refused itself, and the gateway also withdraws the revoked entries that it holds.
+nothing, and the member served no scores. A node now stops awaiting what it has refused itself.

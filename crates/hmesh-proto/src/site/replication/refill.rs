@@ -250,14 +250,7 @@ impl Replicator {
         if !self.refill_positions.is_empty()
             && let Some((&key, _)) = subscriptions.find(|(_, inbound)| inbound.refill.is_some())
         {
-            let mut refused = context.logs.select_refused(&self.refill_positions);
-            refused.extend(
-                context
-                    .logs
-                    .revoked
-                    .select_common(&self.refill_positions)
-                    .iter(),
-            );
+            let refused = context.logs.select_refused(&self.refill_positions);
             if !refused.is_empty() {
                 self.handle_expired_positions(context, key, &refused);
             }
