@@ -5,7 +5,7 @@
 Every node stored and indexed its whole site. A collector's CPU, disk writes and share of a heal's backlog therefore grew with the
 number of its peers: computed for 250 nodes, 23 GB on each, of which 0.3 GB were its own events.
 
-LAST_COMMIT is the last commit with the broadcast of evidence to every node.
+5feda1ff has both modes, behind the setting `has_leaves`. The last commit with the broadcast is the parent of "Delete the broadcast of evidence to every node".
 
 ## Decisions
 
@@ -29,3 +29,7 @@ their smaller window and their backoff during a heal, and the deciders outside t
 - The origin's backpressure took a completed handshake for a sign of life. That had been harmless while the polled peers were no tree neighbours, whose links are dialled again after 0.9 s
   of silence. With leaves, an origin whose holders were all stuck paused for 5.4 s of 10.
 - A stand-in that became a leaf again stopped receiving evidence while ring owners still took its feed, for up to 8 s. It now stays a stand-in until they have left.
+- A small node that other sites can dial became a leaf when its budget limited it. It then deleted its peers' evidence, had room, became a server and copied the history again, every three minutes
+  in a test. The first three open nodes now stay holders whatever their budgets.
+- A member whose budget had raised its floor had dropped its own old postings. On a side without holders it answered that it had no copies, which raised a false alert, and it served a score that was too low.
+  It now answers that it cannot tell.
