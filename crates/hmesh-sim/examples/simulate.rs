@@ -105,7 +105,7 @@ fn shrink_scenario(scenario: &mut Scenario) {
         let is_late = report
             .latencies
             .iter()
-            .any(|sample| sample.exceeds_limit(TIMELY_MS));
+            .any(|sample| sample.latency_ms > TIMELY_MS);
         report
             .violations
             .first()
@@ -165,6 +165,10 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Report {
     });
     tracing::info!("{:?}", scenario.topology);
     let report = run_catching_panics(&scenario);
+    let slow_samples = (report.latencies.iter()).filter(|sample| sample.latency_ms > TIMELY_MS);
+    if let Some(sample) = slow_samples.max_by_key(|sample| sample.latency_ms) {
+        println!("seed {seed} has a slow alert: {sample:?}");
+    }
     for violations in report
         .violations
         .chunk_by(|left, right| left.promise == right.promise)
