@@ -5,11 +5,11 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 42 | 7 | 0 | 0 |
-| [Detection](#detection) | 64 | 11 | 10 | 13 |
+| [Detection](#detection) | 67 | 11 | 9 | 13 |
 | [Inputs](#inputs) | 126 | 13 | 1 | 0 |
 | [Network](#network) | 34 | 1 | 1 | 1 |
 | [Rules](#rules) | 50 | 3 | 1 | 0 |
-| [Storage](#storage) | 70 | 3 | 1 | 0 |
+| [Storage](#storage) | 71 | 3 | 0 | 0 |
 | [Test tools](#test-tools) | 0 | 0 | 1 | 0 |
 | [Trust](#trust) | 28 | 3 | 0 | 0 |
 | all | 414 | 41 | 15 | 14 |
@@ -79,7 +79,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N13](detection/N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | open |
+| [N13](detection/N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | fixed |
 | [N21](detection/N21-small-sides.md) | nodes on a small side of a cut list their side's alerts late | P | open |
 | [N23](detection/N23-acknowledgements-in-a-burst.md) | acknowledgements exceed 250 ms with 1,000 nodes, faults and a burst | P | open |
 | [N43](detection/N43-large-site-collapses-on-a-saturated-host.md) | a site of 1,000 nodes on one saturated host does not settle | H | open |
@@ -100,7 +100,9 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N10](detection/N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed |
 | [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | partly fixed |
 | [N30](detection/N30-copy-during-replication-lag.md) | a copy is a second source while replication lags | W | partly fixed |
-| [N68](detection/N68-shadow-mode-fails-seeds.md) | shadow mode fails a few simulator seeds | P | partly fixed |
+| [N68](detection/N68-shadow-mode-fails-seeds.md) | shadow mode fails a few simulator seeds | P | fixed |
+| [N100](detection/N100-new-flood-log-looks-lost.md) | a flood log that has just begun looks like a lost one | W | fixed |
+| [N101](detection/N101-unknown-pack-clears-retroactive.md) | an old episode is not marked retroactive if a revoked operator's pack matched its events | W | open |
 | [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed |
 | [T661](detection/T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed |
 | [U2](detection/U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | partly fixed |
@@ -430,7 +432,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [J5](storage/J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | partly fixed |
+| [J5](storage/J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | fixed |
 | [J4](storage/J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | limit |
 | [T250](storage/T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | limit |
 | [T551](storage/T551-emptied-vessel-serves-partial-scores.md) | an emptied vessel without an uplink serves scores that lack its earlier evidence | W | limit |

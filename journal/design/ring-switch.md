@@ -44,6 +44,27 @@ only while such a list may be missing. The other was that `ReceivingBacklog` wen
 - A slice of a snapshot was one batch of 16 kB, a small part of a slice of a rebuild, and the two took turns. It is now six batches.
 - [N100](../bugs/detection/N100-new-flood-log-looks-lost.md), a race in the request for copies.
 
+## Results
+
+| | old ring | new |
+| --- | --- | --- |
+| a rolling restart of three ports with 1.2 million events, p99 (real processes; the old figure is 0.2.3's maximum) | 79 s | 1.4 s |
+| 300 simulator seeds with revocations, packs, old events and lost disks: p99 ashore; by satellite; near faults | 2.2; 2.5; 5.2 s | 1.9; 2.4; 3.4 s |
+| the same, medians | 124; 411; 393 ms | 153; 431; 393 ms |
+| 200 seeds with `handoffs` alone, p99 near faults | | 3.4 s |
+| 24 real nodes against 0.2.3, side by side on a saturated host: p99 ashore; by satellite | 193; 496 ms | 227; 613 ms |
+| the same: bytes to other sites for a matching event | 567 | 465 |
+
+The two sets of simulator runs are from different commits, so other changes are in that difference. The median ashore is higher because an attack that arrives at once needs a watch's round trip.
+
+**The goal of 60 B is missed, and the ring is no longer the reason.** Counters at the receivers, in a build for this measurement, split 400 B an event as follows. Every key was new, which is the worst case for summaries.
+
+| mirrors' logs | uplinks | proofs | summaries | verdicts on feeds | watches | other messages | packets' overhead | not received by a node: the console |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 131 | 12 | 44 | 26 | 23 | 5 | 6 | 65 | 90 |
+
+Proofs and verdicts follow the 6 alerts a second, at 3 kB a verdict, and the mirrors' logs include those too. The next steps are to let only the first owner fetch proofs before its turn, and to send a verdict only to owners that watch it.
+
 ## What got worse
 
 - A change of a rule that release 0.2 published has no signed history. Settlement kept the ring from evaluating its past; now the ring raises all its retained episodes,

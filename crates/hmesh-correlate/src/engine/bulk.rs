@@ -35,11 +35,6 @@ impl Engine {
         !self.unevaluated.is_empty()
     }
 
-    /// Whether an evaluation of stored facts is running in the background.
-    pub fn is_evaluating(&self) -> bool {
-        !self.backfills.is_empty()
-    }
-
     /// Starts to evaluate the unevaluated facts in the background, except those of the rules whose last
     /// evaluation is still running.
     pub fn start_evaluation(&mut self) {
