@@ -5,7 +5,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 42 | 7 | 0 | 0 |
-| [Detection](#detection) | 67 | 11 | 9 | 13 |
+| [Detection](#detection) | 67 | 11 | 9 | 14 |
 | [Inputs](#inputs) | 126 | 13 | 1 | 0 |
 | [Network](#network) | 34 | 1 | 1 | 1 |
 | [Rules](#rules) | 50 | 3 | 1 | 0 |
@@ -103,6 +103,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N68](detection/N68-shadow-mode-fails-seeds.md) | shadow mode fails a few simulator seeds | P | fixed |
 | [N100](detection/N100-new-flood-log-looks-lost.md) | a flood log that has just begun looks like a lost one | W | fixed |
 | [N101](detection/N101-unknown-pack-clears-retroactive.md) | an old episode is not marked retroactive if a revoked operator's pack matched its events | W | open |
+| [N102](detection/N102-saturated-site-looks-cut-off.md) | a request for copies gives up on a saturated site whose link is reconnecting | W | open |
 | [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed |
 | [T661](detection/T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed |
 | [U2](detection/U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | partly fixed |
