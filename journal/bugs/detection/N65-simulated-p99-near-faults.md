@@ -21,3 +21,4 @@ Whether hearsay about members adds to the delay of `large` was not determined.
 With leaves, the p99 near a fault was 6.3 s in 400 default seeds, and 3.9 s in 200 seeds with 15 of the features, `holder-loss` among them. Ten late alerts were traced, and all but one ([N151](N151-verdicts-wait-on-a-thin-link.md))
 were by node and awaited copies. In several, an optional step to another site or an owner was extended, because its link flapped or was cut in one direction, or the peer had just restarted.
 In one, a required step waited until the report of a site that had died was stale. Both waits prevent false alerts, so neither is shortened.
+In 250 further default seeds with leaves, from 3000, the p99 was 8.1 s near a fault and 7.6 s in a site. Those were not traced.
