@@ -357,8 +357,10 @@ impl Lookups {
     pub fn expire_requests(&mut self, context: &mut Context) {
         self.resume_jobs(context.clock_ms);
         for pending in self.pending.values_mut() {
-            if let Some(next_hop) = pending.next_hop.filter(|_| pending.holder.is_some()) {
-                context.links.keep_link(next_hop);
+            // The answer returns over both links, and this node may have dialled either for another purpose.
+            let previous_hop = pending.requester.map(|(connection, _)| connection);
+            for connection in previous_hop.into_iter().chain(pending.next_hop) {
+                context.links.keep_link(connection);
             }
             if let Some(link) = (pending.next_hop).and_then(|next_hop| context.links.get(next_hop))
             {
