@@ -4,6 +4,6 @@
 - Found by: a run on real processes
 - Test: none. The simulator and the harness charge no CPU for probes
 - Cost: none
-- Remaining: if the site's nodes lack CPU at their start, false suspicions can keep the host saturated. The checks that follow one no longer need [key exchanges](../../design/linear-membership.md#cuts-and-heals), but that is measured only in the harness. The largest site that has started on real processes since the change has 400 nodes
+- Remaining: the checks that follow a suspicion no longer need [key exchanges](../../design/linear-membership.md#cuts-and-heals), and that was not enough. With leaves, on an idle machine, three starts of 1,000 nodes were ready after 39 s, after 65 s and then stalled, and not within 130 s. None was profiled
 
 See [linear membership](../../design/linear-membership.md#results).
