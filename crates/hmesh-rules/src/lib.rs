@@ -32,6 +32,7 @@ pub use parsers::get_builtin_parsers;
 pub use sigma::lists::iter_list_values;
 pub use site_local::SiteLocal;
 pub use source::{
-    RuleSource, compute_pack_version, get_builtin_sources, get_default_sources, read_rule_directory,
+    RuleSource, compute_pack_version, get_builtin_sources, get_default_sources,
+    get_release_0_2_sources, read_rule_directory,
 };
 pub use version1::CorrelationV1;

@@ -85,6 +85,13 @@ pub fn get_default_sources() -> Vec<RuleSource> {
     get_builtin_sources("builtin").expect("the default pack is compiled in")
 }
 
+/// Returns [`get_default_sources`] without the one file that release 0.2 refuses, `hops.yml`.
+pub fn get_release_0_2_sources() -> Vec<RuleSource> {
+    let mut sources = get_default_sources();
+    sources.retain(|source| source.path != "hops.yml");
+    sources
+}
+
 /// Returns the files of the compiled-in pack `name`: `builtin`, `builtin-0.1` for release 0.1's, or
 /// `builtin-parsers` for the parsers that every pack has.
 pub fn get_builtin_sources(name: &str) -> Option<Vec<RuleSource>> {

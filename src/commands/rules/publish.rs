@@ -59,7 +59,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     } = arguments;
     let sources = read_sources(&directory)?;
     let rules = compile_rules(&sources)?;
-    let recent_feature = rules.pack().find_recent_feature();
+    let select_sources = async |client: &ApiClient| {
+        let Some(problem) =
+            find_release_problem(client, rules.pack().find_recent_feature(), force).await?
+        else {
+            return Ok(sources.clone());
+        };
+        if force {
+            println!("warning: {problem}. A site on 0.2 keeps its present rules");
+            return Ok(sources.clone());
+        }
+        ensure!(
+            sources == hmesh_rules::get_default_sources() && !directory.exists(),
+            "{problem}. A site on 0.2 keeps its present rules. Upgrade the sites first, or pass --force"
+        );
+        println!("warning: {problem}. That file is left out, so publish again after their upgrade");
+        Ok(hmesh_rules::get_release_0_2_sources())
+    };
     ensure!(
         !rules.rules().is_empty(),
         "{} has no correlation rule, so the fleet would raise no alerts",
@@ -67,8 +83,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let Some(operator_directory) = operator_directory.filter(|_| !dry_run) else {
         return server.run_with_client(async |client| {
-            check_releases(client, recent_feature, force).await?;
-            continue_fleet_pack(client, &sources, force).await?;
+            continue_fleet_pack(client, &select_sources(client).await?, force).await?;
             println!("Dry run: nothing was published");
             Ok(())
         });
@@ -79,7 +94,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let mut stamped_sources = Vec::new();
     operator.submit_command(async |_, client| {
-        check_releases(client, recent_feature, force).await?;
+        let sources = select_sources(client).await?;
         let (pack, min_issue_ms) = continue_fleet_pack(client, &sources, force).await?;
         stamped_sources = pack.stamped_sources;
         let version = compute_pack_version(&pack.sources);
@@ -95,14 +110,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fails, unless `is_forced`, if the pack has a `recent_feature` and a known site may run release 0.2.
-async fn check_releases(
+/// Returns a message if the pack has a `recent_feature` and a known site may run release 0.2.
+async fn find_release_problem(
     client: &ApiClient,
     recent_feature: Option<&RuleError>,
     is_forced: bool,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<String>> {
     let Some(feature) = recent_feature else {
-        return Ok(());
+        return Ok(None);
     };
     let deadline = Instant::now() + RELEASE_REPORT_TIMEOUT;
     let fleet = loop {
@@ -128,18 +143,12 @@ async fn check_releases(
             release.escape_debug()
         ))
     }));
-    if !sites.is_empty() {
-        let problem = format!(
-            "{feature} needs release 0.3, which these sites may not run: {}. A site on 0.2 keeps its present rules",
+    Ok((!sites.is_empty()).then(|| {
+        format!(
+            "{feature} needs release 0.3, which these sites may not run: {}",
             sites.join(", ")
-        );
-        ensure!(
-            is_forced,
-            "{problem}. Upgrade the sites first, or pass --force"
-        );
-        println!("warning: {problem}");
-    }
-    Ok(())
+        )
+    }))
 }
 
 /// Returns the first of a site's `releases` that precedes 0.3, or a note if it has reported none.

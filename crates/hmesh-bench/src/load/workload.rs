@@ -33,9 +33,8 @@ impl Workload {
         match self {
             Self::Reference => build_rule_sources(&CORRELATIONS),
             Self::Soak => build_rule_sources(&build_soak_correlations()),
-            Self::Production => {
-                hmesh_rules::get_builtin_sources("builtin").expect("the pack is compiled in")
-            }
+            // Every release can run these, and the oracle has none of the others.
+            Self::Production => hmesh_rules::get_release_0_2_sources(),
         }
     }
 
