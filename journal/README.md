@@ -73,7 +73,8 @@
 | Uplinks | [uplink](design/uplink.md) | the uplink's bytes on real processes |
 |  | [urgency](design/urgency.md) | an alert crosses the satellite once |
 |  | [uplink-failover](design/uplink-failover.md) | the slowest alert when an end fails |
-|  | [backlog-outlines](design/backlog-outlines.md) | which part of a backlog goes first |
+|  | [backlog-outlines](design/backlog-outlines.md) | which part of a backlog went first, until 0.3.1 |
+|  | [previews](design/previews.md) | summaries ahead of waiting evidence, and the daily budget |
 |  | [link-sharing](design/link-sharing.md) | storms and floods on a vessel's link |
 |  | [congestion-control](design/congestion-control.md) | congestion control over a satellite |
 |  | [slow-links](design/slow-links.md) | slow and metered links |

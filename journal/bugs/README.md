@@ -10,7 +10,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [Network](#network) | 34 | 1 | 1 | 1 |
 | [Rules](#rules) | 50 | 3 | 1 | 0 |
 | [Storage](#storage) | 71 | 3 | 0 | 0 |
-| [Test tools](#test-tools) | 0 | 0 | 1 | 0 |
+| [Test tools](#test-tools) | 0 | 0 | 1 | 1 |
 | [Trust](#trust) | 28 | 3 | 0 | 0 |
 | all | 414 | 41 | 15 | 14 |
 
@@ -513,6 +513,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | id | bug | class | state |
 | --- | --- | --- | --- |
 | [J18](test-tools/J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed |
+| [N120](test-tools/N120-outage-check-exhausts-memory.md) | the outage benchmark exhausts the machine's memory after a long production run | P | open |
 
 ## Trust
 

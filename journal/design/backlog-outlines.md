@@ -1,5 +1,7 @@
 # Sending first the part of a backlog that can raise an alert
 
+[Previews](previews.md) have replaced this design.
+
 ## Problem
 
 Release 0.1 uploads a backlog in log order, so the last cross-site alert comes when the last entry does. For 1.4 million entries at

@@ -65,6 +65,20 @@ fn print_report(status: Status, fleet: FleetReport) -> std::io::Result<()> {
             true => "connected",
             false => "no news",
         };
+        let backlog = match site.uplink_budget {
+            Some(budget) => format!(
+                "{} ({}{} of {} MiB used today)",
+                site.backlog_entries,
+                if budget.exhausted {
+                    "until 00:00 UTC; "
+                } else {
+                    ""
+                },
+                budget.used_bytes >> 20,
+                budget.daily_bytes >> 20
+            ),
+            None => site.backlog_entries.to_string(),
+        };
         writeln!(
             table,
             "{}\t{}\t{}\t{}/{}\t{}\t{}\t{}",
@@ -75,7 +89,7 @@ fn print_report(status: Status, fleet: FleetReport) -> std::io::Result<()> {
             site.members_enrolled,
             site.last_heard_at
                 .map_or("-".to_owned(), |time| time.to_string()),
-            site.backlog_entries,
+            backlog,
             site.rule_version.as_deref().unwrap_or("-").escape_debug()
         )?;
     }

@@ -89,10 +89,30 @@ pub struct SiteReport {
     pub members_enrolled: usize,
     /// Entries that wait for the site's uplink.
     pub backlog_entries: u64,
+    /// `None` unless the site is a vessel with a daily budget.
+    pub uplink_usage: Option<UplinkUsage>,
     /// The version of the site's rules, in hexadecimal.
     pub rule_version: Option<String>,
     /// Its blind spots and releases.
     pub health: super::Health,
+}
+
+/// A vessel's satellite traffic of one day, in both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UplinkUsage {
+    /// The number of UTC days since 1970, by the vessel's clock.
+    pub day: i32,
+    /// The daily budget.
+    pub budget_bytes: u64,
+    /// It continues to rise beyond the budget, with the traffic that detection needs.
+    pub used_bytes: u64,
+}
+
+impl UplinkUsage {
+    /// Whether evidence waits on board for the next day.
+    pub fn is_exhausted(&self) -> bool {
+        self.used_bytes >= self.budget_bytes
+    }
 }
 
 /// One metric without labels.

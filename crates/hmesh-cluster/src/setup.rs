@@ -169,6 +169,7 @@ impl Cluster {
         MeshConfig {
             peers: peers.collect(),
             sites: sites.collect(),
+            uplink_daily_budget_mib: own_site.and_then(|site| layout.sites[site].daily_budget_mib),
             ..MeshConfig::default()
         }
     }

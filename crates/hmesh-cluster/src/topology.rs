@@ -32,6 +32,8 @@ pub struct Site {
     pub loss_burst_ms: u32,
     /// Other sites can dial only this many of its first nodes. `None` opens all of them.
     pub inbound_nodes: Option<usize>,
+    /// The `mesh.uplink_daily_budget_mib` of a vessel's nodes.
+    pub daily_budget_mib: Option<u32>,
 }
 
 impl Site {
@@ -82,6 +84,7 @@ struct SiteGroup {
     loss_percent: Option<f64>,
     loss_burst_ms: Option<u32>,
     inbound_nodes: Option<usize>,
+    daily_budget_mib: Option<u32>,
 }
 
 impl Topology {
@@ -179,6 +182,10 @@ impl SiteGroup {
             "nodes is {}, but must be from 1 to {MAX_SITE_NODE_COUNT}",
             self.nodes
         );
+        ensure!(
+            self.daily_budget_mib.is_none() || self.uplink == Some(Uplink::Satellite),
+            "daily_budget_mib needs uplink = \"satellite\""
+        );
         let loss_percent = self.loss_percent.unwrap_or(0.0);
         ensure!(
             (0.0..=100.0).contains(&loss_percent),
@@ -202,6 +209,7 @@ impl SiteGroup {
             loss_percent: self.loss_percent.unwrap_or(loss_percent),
             loss_burst_ms: self.loss_burst_ms.unwrap_or(0),
             inbound_nodes: self.inbound_nodes,
+            daily_budget_mib: self.daily_budget_mib,
         }
     }
 }
@@ -238,6 +246,10 @@ mod tests {
             (
                 "name = 'a'\nnodes = 1001",
                 "topology.toml: site \"a\": nodes is 1001",
+            ),
+            (
+                "name = 'a'\nnodes = 1\ndaily_budget_mib = 5",
+                "daily_budget_mib needs uplink",
             ),
             ("name = '../a'\nnodes = 1", "name must be"),
             ("name = 'a'\nnodes = 1\ncount = 0", "has no site"),

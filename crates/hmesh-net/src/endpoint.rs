@@ -264,6 +264,11 @@ impl Endpoint {
             .min()
     }
 
+    /// Returns the bytes sent to other sites and received from them.
+    pub fn count_wan_bytes(&self) -> u64 {
+        self.link.metrics.wan.sent_bytes + self.link.metrics.wan.received_bytes
+    }
+
     /// Returns the traffic counters.
     pub fn get_metrics(&self) -> TransportMetrics {
         self.link.metrics.clone()

@@ -130,6 +130,11 @@ impl Transport {
         self.endpoint.poll_event()
     }
 
+    /// Returns the bytes sent to other sites and received from them, including IP and UDP headers.
+    pub fn count_wan_bytes(&self) -> u64 {
+        self.endpoint.count_wan_bytes()
+    }
+
     /// Returns the traffic counters.
     pub fn get_metrics(&self) -> TransportMetrics {
         self.endpoint.get_metrics()

@@ -74,6 +74,9 @@ pub struct MeshConfig {
     /// the disk, and an owner's evaluations become slower.
     #[serde(skip_serializing_if = "is_default_summary_memory")]
     pub summary_memory_mib: f64,
+    /// What a vessel may send and receive over its satellite link in one UTC day. Beyond it, evidence waits
+    /// on board unless the shore requests it. `None` is unlimited.
+    pub uplink_daily_budget_mib: Option<u32>,
 }
 
 impl Default for MeshConfig {
@@ -88,6 +91,7 @@ impl Default for MeshConfig {
             has_outputs: false,
             archive_count: DEFAULT_ARCHIVE_COUNT,
             summary_memory_mib: DEFAULT_SUMMARY_MEMORY_MIB,
+            uplink_daily_budget_mib: None,
         }
     }
 }
@@ -108,6 +112,11 @@ impl MeshConfig {
     /// Returns [`Self::summary_memory_mib`] in bytes.
     pub fn get_summary_memory_bytes(&self) -> usize {
         (self.summary_memory_mib * f64::from(1 << 20)) as usize
+    }
+
+    /// Returns the daily budget of a vessel's uplink in bytes.
+    pub fn get_uplink_budget_bytes(&self) -> Option<u64> {
+        (self.uplink_daily_budget_mib).map(|budget_mib| u64::from(budget_mib) << 20)
     }
 
     /// Returns the retention period in milliseconds.

@@ -19,6 +19,7 @@
 //! | `site::retention` | expiry, floors and the disk budget |
 //! | `fleet`, `fleet::directory`, `fleet::site_status` | links to shore sites, and the subscriptions of mirrors and consoles; the known sites and their reports |
 //! | `fleet::route_check`, `fleet::uplink` | whether other sites answer; a vessel's gateway |
+//! | `fleet::preview` | the summaries that a gateway sends ahead of its waiting evidence |
 //! | `fleet::summaries` | feeds of summaries, and watches of single keys |
 //! | `fleet::ring` | which partitions a node owns, and which holders feed it |
 //! | `detect::replicas` | the index of each held site; on a side without a complete holder, a partial one |

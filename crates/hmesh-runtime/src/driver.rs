@@ -418,6 +418,7 @@ impl Driver {
         // Reading this clock is a system call.
         let cpu_start = mesh.has_bulk_work().then(get_thread_cpu_time);
         mesh.set_report_pause(self.alerts.get_report_pause());
+        mesh.record_wan_bytes(self.transport.count_wan_bytes());
         let received = std::iter::from_fn(|| self.transport.try_next_event());
         for event in first_event
             .into_iter()

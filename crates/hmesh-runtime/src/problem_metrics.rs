@@ -1,6 +1,6 @@
 //! Metrics of the problems of this process and, on a console, of the sites.
 
-use hmesh_proto::SiteReport;
+use hmesh_proto::{SiteReport, UplinkUsage};
 
 use crate::driver::MeshHandle;
 use crate::metrics::MetricsWriter;
@@ -35,6 +35,31 @@ pub fn write_site_metrics(writer: &mut MetricsWriter, sites: &[SiteReport]) {
         "Enrolled nodes, as last heard.",
         |report| report.members_enrolled as u64,
     );
+    write_gauge(
+        "site_backlog_entries",
+        "Entries that wait for the site's uplink, as last heard.",
+        |report| report.backlog_entries,
+    );
+    for (name, help, get_value) in [
+        (
+            "site_uplink_budget_bytes",
+            "The daily budget of a metered vessel.",
+            (|usage| usage.budget_bytes) as fn(UplinkUsage) -> u64,
+        ),
+        (
+            "site_uplink_used_bytes",
+            "Its satellite traffic of the day, as last heard.",
+            |usage| usage.used_bytes,
+        ),
+    ] {
+        writer.begin_gauge(name, help);
+        for (report, usage) in sites
+            .iter()
+            .filter_map(|report| Some((report, report.uplink_usage?)))
+        {
+            writer.write_sample(&[("site", &report.site)], get_value(usage));
+        }
+    }
     writer.begin_gauge("site_connected", "1 while news from the site is arriving.");
     for report in sites {
         let uplink = serde_json::json!(report.uplink);
@@ -86,6 +111,7 @@ mod tests {
                 members_alive: 3,
                 members_enrolled: 3,
                 backlog_entries: 0,
+                uplink_usage: None,
                 rule_version: None,
                 health: Default::default(),
             };

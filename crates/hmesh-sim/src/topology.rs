@@ -34,6 +34,8 @@ pub struct Topology {
     pub summary_memory_mib: f64,
     /// The number of archives in each site.
     pub archive_count: usize,
+    /// The sites whose `uplink_daily_budget_mib` is 0.
+    pub metered_vessels: BTreeSet<usize>,
 }
 
 impl Topology {
@@ -55,6 +57,7 @@ impl Topology {
             retentions_ms: Vec::new(),
             summary_memory_mib: MeshConfig::default().summary_memory_mib,
             archive_count: MeshConfig::default().archive_count,
+            metered_vessels: BTreeSet::new(),
         }
     }
 
@@ -187,6 +190,10 @@ impl Topology {
         configured_ms.unwrap_or_else(|| MeshConfig::default().get_retention_ms())
     }
 
+    pub(crate) fn is_metered(&self, host: HostIndex) -> bool {
+        self.metered_vessels.contains(&self.get_site(host))
+    }
+
     pub(crate) fn build_config(&self, host: HostIndex, retention_ms: i64) -> MeshConfig {
         let peers = self
             .get_peers(host)
@@ -216,6 +223,7 @@ impl Topology {
             disk_budget_mib: self.disk_budgets_mib.get(host).copied(),
             archive_count: self.archive_count,
             summary_memory_mib: self.summary_memory_mib,
+            uplink_daily_budget_mib: self.is_metered(host).then_some(0),
             ..MeshConfig::default()
         }
     }

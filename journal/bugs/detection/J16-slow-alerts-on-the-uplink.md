@@ -4,7 +4,7 @@
 - Found by: a model that read the journal
 - Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_site_detects_new_events_in_time_while_a_mirror_restores_it`; `crates/hmesh-sim/tests/simulation/failover.rs`: `alerts_stay_timely_when_all_mirrors_fail`
 - Cost: as [T552](../storage/T552-refill-delays-alerts-on-board.md)
-- Remaining: an episode that needs lost events waits until the restore brings them. The latencies at 64 kbit/s (p99 4.2 to 6.4 s, and 13 to 16 s under 20 scanners) and after the failure of all mirrors (up to 5.9 s) were measured on 0.2, and nothing has changed them
+- Remaining: an episode that needs lost events waits until the restore brings them. At 64 kbit/s under two to five times the production load, the median is 3 to 7 s and the slowest alert takes 18 to 58 s ([previews](../../design/previews.md)); that needs real processes, so no test in CI shows it. After the failure of all mirrors alerts took up to 5.9 s on 0.2
 
 A restore no longer delays episodes of newer events ([gaps](../../design/gaps.md)). The former test needed two lost events within 5 s, while a throttled restore brought them after about 80 s. Its replacement requires that alert after the restore.
 

@@ -33,9 +33,22 @@ pub struct FleetSite {
     pub members_alive: usize,
     pub members_enrolled: usize,
     pub backlog_entries: u64,
+    #[serde(default)]
+    pub uplink_budget: Option<UplinkBudget>,
     pub rule_version: Option<String>,
     #[serde(default)]
     pub health: Health,
+}
+
+/// The satellite traffic of a metered vessel on the day of its last report.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UplinkBudget {
+    /// The configured budget.
+    pub daily_bytes: u64,
+    /// Both directions. It continues to rise beyond the budget.
+    pub used_bytes: u64,
+    /// Whether the backlog waits for the next day.
+    pub exhausted: bool,
 }
 
 pub(super) async fn get_fleet(State(state): State<ApiState>) -> Json<FleetReport> {
@@ -49,6 +62,11 @@ pub(super) async fn get_fleet(State(state): State<ApiState>) -> Json<FleetReport
         members_alive: report.members_alive,
         members_enrolled: report.members_enrolled,
         backlog_entries: report.backlog_entries,
+        uplink_budget: report.uplink_usage.map(|usage| UplinkBudget {
+            daily_bytes: usage.budget_bytes,
+            used_bytes: usage.used_bytes,
+            exhausted: usage.is_exhausted(),
+        }),
         rule_version: report.rule_version,
         health: report.health,
     });

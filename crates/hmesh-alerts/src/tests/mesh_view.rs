@@ -88,6 +88,7 @@ impl MeshView for StubMesh {
             members_alive: 1,
             members_enrolled: 1,
             backlog_entries: self.backlog_entries,
+            uplink_usage: None,
             rule_version: None,
             health: Default::default(),
         }]))

@@ -55,6 +55,7 @@
  *   truncated?: boolean, verified?: boolean}} LogLine
  * @typedef {{site: string, uplink: string, connected: boolean, last_heard_at: string | null,
  *   members_alive: number, members_enrolled: number, backlog_entries: number,
+ *   uplink_budget: {daily_bytes: number, used_bytes: number, exhausted: boolean} | null,
  *   rule_version: string | null, health: Health}} Site
  * @typedef {{kind: string, node: string, subject: string, value: number}} Problem
  * @typedef {{problems: Problem[], problem_counts: Record<string, number>,

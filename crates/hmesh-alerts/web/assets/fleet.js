@@ -125,7 +125,7 @@ function renderSite(site, isOwnSite, serverTime, commonVersion) {
   const identity = [
     createElement("strong", {}, site.site),
     isOwnSite && site.uplink !== "satellite" ? createBadge("neutral", "This site") : link,
-    site.uplink,
+    renderUplink(site),
   ];
   const lastHeard = formatLastHeard(site, serverTime);
   if (!site.last_heard_at && !isOwnSite)
@@ -136,7 +136,9 @@ function renderSite(site, isOwnSite, serverTime, commonVersion) {
     ...identity,
     lastHeard,
     site.members_alive < site.members_enrolled ? createBadge("warning", members) : members,
-    formatNumber(site.backlog_entries),
+    site.uplink_budget?.exhausted
+      ? createBadge("warning", `${formatNumber(site.backlog_entries)} until 00:00 UTC`)
+      : formatNumber(site.backlog_entries),
     site.rule_version && site.rule_version !== commonVersion
       ? createBadge("warning", `${version} differs`)
       : createElement("code", {}, version),
@@ -146,6 +148,15 @@ function renderSite(site, isOwnSite, serverTime, commonVersion) {
   );
   row.classList.toggle("muted", !site.connected && !isOwnSite);
   return row;
+}
+
+/** @param {Site} site */
+function renderUplink({ uplink, uplink_budget: budget }) {
+  if (!budget) return uplink;
+  const [used, daily] = [budget.used_bytes, budget.daily_bytes].map((byteCount) =>
+    formatNumber(Math.floor(byteCount / 2 ** 20)),
+  );
+  return `${uplink}, ${used} of ${daily} MiB today`;
 }
 
 /**

@@ -1,5 +1,6 @@
 //! An owner's summaries of all sites, and the candidates in them.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
@@ -10,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::bound::{Bound, Item, compute_share};
 use super::encoding::{visit_entries, visit_records};
+use super::open_previews::{OpenPreviews, add_default_items};
 use super::plan::{StageBound, SummaryPlan};
 use super::record::{Content, Entry, Record, Slice, get_day};
 use super::record_store::{
@@ -65,6 +67,7 @@ pub struct FleetTable {
     pub(super) store: RecordStore,
     pub(super) open_feeds: BTreeSet<FeedId>,
     next_feed: u32,
+    pub(super) previews: OpenPreviews,
     changes: FxHashMap<ChangeKey, PendingChange>,
     /// The keys of `changes`, by [`PendingChange::is_live`]. Some may have been evaluated.
     queues: [VecDeque<ChangeKey>; 2],
@@ -123,6 +126,11 @@ fn check_body(
     Some((change, has_one_part.then_some(part)))
 }
 
+/// Whether an owner with `plan` accepts `body`.
+pub(super) fn is_valid_body(plan: &SummaryPlan, day: i32, body: &[u8]) -> bool {
+    check_body(plan, (day, body), false).is_some()
+}
+
 /// The records of one entity.
 pub(super) struct EntityView<'a> {
     pub records: &'a [FeedRecord],
@@ -161,11 +169,18 @@ impl EntityView<'_> {
         });
     }
 
-    fn list_feeds(&self, stage: &StageBound, times: &Range<i64>) -> Vec<FeedId> {
+    fn list_feeds(
+        &self,
+        previews: &OpenPreviews,
+        stage: &StageBound,
+        times: &Range<i64>,
+    ) -> Vec<FeedId> {
         let mut feeds = Vec::new();
         self.visit_items(stage, times, |feed, _| {
             feeds.extend((feeds.last() != Some(&feed)).then_some(feed));
         });
+        (feeds.iter_mut()).for_each(|feed| *feed = previews.find_carrier(*feed));
+        feeds.extend(previews.iter_items(stage, times).map(|(feed, _)| feed));
         feeds.sort_unstable();
         feeds.dedup();
         feeds
@@ -200,6 +215,7 @@ impl FleetTable {
             store: RecordStore::default(),
             open_feeds: BTreeSet::new(),
             next_feed: 0,
+            previews: OpenPreviews::default(),
             changes: FxHashMap::default(),
             queues: Default::default(),
             max_queued_changes: usize::MAX,
@@ -251,13 +267,30 @@ impl FleetTable {
     /// Stops counting the records of `feed`. A sweep frees them.
     pub fn close_feed(&mut self, feed: FeedId) {
         self.open_feeds.remove(&feed);
+        for id in self.previews.list_previews(feed) {
+            self.end_preview(id);
+        }
     }
 
     /// Merges the records of `batch`. Batches of one feed may come in any order, and repeatedly. Those
     /// with `is_live` are evaluated first. Returns the number of records, or `None` at a malformed one.
     pub fn merge_batch(&mut self, feed: FeedId, batch: &[u8], is_live: bool) -> Option<usize> {
+        self.insert_batch(feed, batch, is_live, None)
+    }
+
+    /// With `first_generation`, each record gets the next generation, and so is added to all others.
+    pub(super) fn insert_batch(
+        &mut self,
+        feed: FeedId,
+        batch: &[u8],
+        is_live: bool,
+        first_generation: Option<u32>,
+    ) -> Option<usize> {
         let mut record_count = 0;
-        visit_records(batch, |period, entity, body| {
+        visit_records(batch, |mut period, entity, body| {
+            if let Some(first) = first_generation {
+                period.generation = first.wrapping_add(record_count as u32);
+            }
             let (change, part) = check_body(&self.plan, (period.day, body), is_live)?;
             record_count += 1;
             if let Some(part) = part {
@@ -340,6 +373,27 @@ impl FleetTable {
         for level in iter_levels(levels) {
             self.defer_change(&episode.key.entity, level as u8, change.clone());
         }
+    }
+
+    /// Makes the table evaluate every entity again under the rules that read `counter`, as if that had
+    /// changed in `times`.
+    pub(super) fn defer_counter(&mut self, counter: usize, times: &Range<i64>) -> Option<()> {
+        for index in &self.plan.counters.get(counter)?.rules {
+            let horizon_ms = self.plan.rules.rules()[*index].horizon_ms();
+            let change = PendingChange {
+                times: times.start - horizon_ms..times.end + horizon_ms,
+                counter_mask: get_counter_bit(counter),
+                is_live: false,
+            };
+            for level in iter_levels(self.plan.stages[*index][0].part_levels) {
+                for shard in self.store.iter_shards() {
+                    (self.deferred_changes.entry((shard, level as u8)))
+                        .and_modify(|deferred| deferred.include_change(&change))
+                        .or_insert_with(|| change.clone());
+                }
+            }
+        }
+        Some(())
     }
 
     /// Evaluates `key` as if a live batch had changed it at `time_ms`.
@@ -436,11 +490,20 @@ impl FleetTable {
         for &(_, index) in selected {
             let (rule, stages) = (&rules[index], &plan.stages[index]);
             let times = changed_times.start..changed_times.end + rule.horizon_ms() - 1;
+            let evidence_times = times.start - rule.horizon_ms()..times.end;
+            let defaults = self.previews.select_items(stages, &evidence_times);
+            let mut totals = Cow::Borrowed(&totals[..]);
+            for item in &defaults {
+                *totals.to_mut()[item.counter].get_or_insert(0.0) +=
+                    item.content.get_amount().unwrap_or(0.0);
+            }
             if compute_share(stages, 0, &totals, times.end > early_from_ms) < 1.0 {
                 continue;
             }
-            let evidence_times = times.start - rule.horizon_ms()..times.end;
             view.collect_items(&stages[0], &evidence_times, &mut self.items);
+            if !defaults.is_empty() {
+                add_default_items(&mut self.items, &defaults, rule.horizon_ms());
+            }
             let bound = Bound {
                 stages,
                 items: &self.items,
@@ -458,7 +521,11 @@ impl FleetTable {
                     entity: entity.clone(),
                 };
                 let episode = rule.get_episode(&key, window * timespan_ms);
-                let feeds = view.list_feeds(&stages[0], &rule.get_evidence_times(&episode));
+                let feeds = view.list_feeds(
+                    &self.previews,
+                    &stages[0],
+                    &rule.get_evidence_times(&episode),
+                );
                 candidates.push(SummaryCandidate { episode, feeds });
             }
         }
@@ -473,7 +540,7 @@ impl FleetTable {
             records: &(self.store).load_records(&key.entity, (times, stage.part_levels)),
             open_feeds: &self.open_feeds,
         };
-        view.list_feeds(stage, times)
+        view.list_feeds(&self.previews, stage, times)
     }
 
     /// Frees the records of closed feeds and of the days before `days` in one shard, and merges the

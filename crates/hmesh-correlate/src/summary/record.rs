@@ -174,6 +174,14 @@ impl Record {
         });
     }
 
+    /// Adds `entries` that count other events. A saturated cell needs no values.
+    pub fn add_increments(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            self.add_entry(entry, usize::MAX);
+        }
+        self.normalize_entries();
+    }
+
     /// Replaces the cells of each coarse slice by one, and drops those for which `get_counter` has no counter.
     pub fn merge_slices<'a>(&mut self, get_counter: impl Fn(u32) -> Option<&'a Counter>) {
         let mut merged = SmallVec::new();
@@ -201,6 +209,24 @@ impl Record {
         merged.sort_unstable();
         self.0 = merged;
     }
+}
+
+/// Returns the most that one timespan contains of the sorted `entries` of `counter`. A value counts as 1.
+pub(super) fn compute_peak(entries: &[Entry], counter: &Counter) -> f64 {
+    let (mut first, mut sum, mut peak) = (0, 0.0, 0.0_f64);
+    let get_amount = |entry: &Entry| entry.content.get_amount().unwrap_or(1.0);
+    for entry in entries {
+        let is_fine =
+            counter.level > counter.coarse_level && entry.slice.get_level() == counter.level;
+        let reach = if is_fine { SLICES_PER_TIMESPAN } else { 0 };
+        while entry.slice.0 - entries[first].slice.0 > reach && sum < f64::INFINITY {
+            sum -= get_amount(&entries[first]);
+            first += 1;
+        }
+        sum += get_amount(entry);
+        peak = peak.max(sum);
+    }
+    peak
 }
 
 /// Returns one cell for the sorted `entries`, which lie in `slice`. Its amount is not their sum, but

@@ -382,6 +382,14 @@ impl RecordStore {
         Cow::Owned(records.into_vec())
     }
 
+    /// Iterates over the shards that may have records.
+    pub fn iter_shards(&self) -> impl Iterator<Item = u16> {
+        let has_spilled = (self.spill.as_ref()).is_some_and(|spill| !spill.days.is_empty());
+        (self.partitions.iter())
+            .flat_map(|partition| partition << SHARD_BITS..(partition + 1) << SHARD_BITS)
+            .filter(move |shard| has_spilled || self.shards.contains_key(shard))
+    }
+
     /// Iterates over the entities of `partition`, with those of their records that are in memory.
     pub fn iter_entities(&self, partition: u16) -> impl Iterator<Item = (&[u8], &[FeedRecord])> {
         (self.shards.range(partition << SHARD_BITS..))

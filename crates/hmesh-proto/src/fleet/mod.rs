@@ -6,6 +6,7 @@ mod exchange;
 mod liveness;
 mod mirror;
 mod names;
+pub mod preview;
 pub mod ring;
 pub mod route_check;
 pub mod site_status;

@@ -543,6 +543,67 @@ impl<'a> Generator<'a> {
         get_address(self.generate_number() as usize)
     }
 
+    fn generate_selector(&mut self, priority: Priority) -> KeySelector {
+        let key = self.generate_key();
+        KeySelector {
+            derivation_id: (RULES.get_rule(key.rule)).map_or(0, |rule| rule.derivation_id()),
+            key,
+            times_ms: self.generate_time()..self.generate_time(),
+            priority,
+        }
+    }
+
+    fn generate_preview_message(&mut self, site: SiteId, id: u64, priority: Priority) -> Message {
+        let plan = std::sync::Arc::new(hmesh_correlate::SummaryPlan::new(RULES.clone()));
+        let hash = crate::fleet::preview::hash_counters(&plan.list_counters());
+        let update = match self.generate_value::<u8>() % 4 {
+            0 => PreviewUpdate::End,
+            1 => PreviewUpdate::Defaults(hmesh_correlate::PreviewDefaults {
+                days: self.generate_value()..self.generate_value(),
+                amounts: (0..)
+                    .zip(self.generate_list(|this| f64::from_bits(this.generate_value())))
+                    .collect(),
+            }),
+            2 => PreviewUpdate::Records(priority, self.generate_value::<Vec<u8>>().into()),
+            _ => {
+                let mut records = hmesh_correlate::PreviewQueue::new(plan);
+                records.add_facts(&self.generate_list(Self::generate_fact), true);
+                PreviewUpdate::Records(priority, records.pop_batch(true, usize::MAX).into())
+            }
+        };
+        let request = |request| Message::PreviewRequest(site, id, request);
+        match self.generate_value::<u8>() % 8 {
+            0 => Message::Outline,
+            1 => request(PreviewRequest::Chunks(
+                self.generate_list(Self::generate_chunk),
+            )),
+            2 => request(PreviewRequest::Watch {
+                ended: self.generate_list(Self::generate_number),
+                started: self.generate_list(|this| {
+                    (this.generate_number(), this.generate_selector(priority))
+                }),
+            }),
+            3 => {
+                let batch = FactBatch::new(self.generate_list(Self::generate_fact));
+                Message::PreviewReply(site, id, PreviewReply::Facts(priority, batch))
+            }
+            4 => Message::SummaryReply(
+                site,
+                id,
+                SummaryReply::Preview(self.generate_number(), update),
+            ),
+            5 => {
+                let usage = hmesh_api::UplinkUsage {
+                    day: self.generate_value(),
+                    budget_bytes: self.generate_number(),
+                    used_bytes: self.generate_number(),
+                };
+                Message::UplinkUsage(site, usage)
+            }
+            _ => Message::PreviewReply(site, id, PreviewReply::Update(hash, update)),
+        }
+    }
+
     fn generate_summary_message(&mut self, site: SiteId, id: u64, priority: Priority) -> Message {
         let (key, bytes) = (self.generate_key(), self.generate_value::<Vec<u8>>().into());
         let request = |request| Message::SummaryRequest(site, request);
@@ -555,14 +616,7 @@ impl<'a> Generator<'a> {
             }),
             1 => request(SummaryRequest::Unsubscribe),
             2 => {
-                let selector = KeySelector {
-                    derivation_id: RULES
-                        .get_rule(key.rule)
-                        .map_or(0, |rule| rule.derivation_id()),
-                    key,
-                    times_ms: self.generate_time()..self.generate_time(),
-                    priority,
-                };
+                let selector = self.generate_selector(priority);
                 request(SummaryRequest::Watch { id, selector })
             }
             3 => request(SummaryRequest::RequestPage { id }),
@@ -737,7 +791,7 @@ impl<'a> Generator<'a> {
                 Message::Revocation(self.generate_value::<Vec<u8>>().into())
             }
             27 => self.generate_summary_message(site, id, priority),
-            26 => Message::Outline,
+            26 => self.generate_preview_message(site, id, priority),
             24 => Message::Dialled {
                 address: self.generate_address(),
                 is_seed: self.generate_value(),

@@ -158,7 +158,10 @@ impl Links {
         }
         if matches!(
             message,
-            Message::Pieces(..) | Message::Sync(..) | Message::Urgent { .. }
+            Message::Pieces(..)
+                | Message::PreviewReply(..)
+                | Message::Sync(..)
+                | Message::Urgent { .. }
         ) {
             link.awaiting_ms.get_or_insert(self.clock_ms);
         }

@@ -264,8 +264,13 @@ impl Link {
 
     /// Whether the live data in flight fills over half of a gateway's measured window.
     pub fn is_live_congested(&self) -> bool {
+        self.exceeds_live_share(2)
+    }
+
+    /// Whether the live data in flight exceeds a gateway's measured window divided by `divisor`.
+    pub fn exceeds_live_share(&self, divisor: u64) -> bool {
         (self.delivery_window.as_ref()).is_some_and(|window| {
-            2 * self.count_bytes_in_flight(Priority::Live) > window.get_measured_bytes()
+            divisor * self.count_bytes_in_flight(Priority::Live) > window.get_measured_bytes()
         })
     }
 

@@ -240,6 +240,7 @@ impl Mesh {
                 self.proof_server.handle_proof_request(
                     &mut self.context,
                     &mut self.replicas,
+                    &self.preview_relay,
                     (site, connection),
                     id,
                     query,
@@ -258,6 +259,7 @@ impl Mesh {
             }
             Message::SummaryRequest(site, request) if is_shore_link => {
                 let key = (site, connection);
+                (self.preview_relay).handle_feed_request(&mut self.context, key, &request);
                 (self.feed_server).handle_request(
                     &mut self.context,
                     &mut self.replicas,
@@ -268,6 +270,25 @@ impl Mesh {
             Message::SummaryReply(site, feed, reply) if is_shore_link => {
                 self.route_summary_reply((site, connection), feed, reply)
             }
+            Message::PreviewRequest(site, id, request) if is_shore_link => (self.preview_relay)
+                .handle_request(&mut self.context, (site, connection, id), request),
+            Message::PreviewRequest(_, id, request) if is_shore_node(&peer) => {
+                (self.preview_sender).handle_request(&mut self.context, (connection, id), request)
+            }
+            Message::PreviewReply(site, id, reply) if is_shore_node(&self.context.identity) => {
+                (self.preview_relay).handle_reply(
+                    &mut self.context,
+                    &self.replicator,
+                    (site, connection, id),
+                    reply,
+                )
+            }
+            Message::UplinkUsage(site, usage) => (self.uplink_budget).handle_usage(
+                &self.context,
+                &self.replicator,
+                (site, connection),
+                usage,
+            ),
             Message::Notice { site, verdict } if is_shore_link => {
                 self.replicas
                     .handle_notice(&mut self.context, site, verdict.into_vec())

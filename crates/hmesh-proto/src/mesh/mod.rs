@@ -31,11 +31,12 @@ use crate::detect::replicas::Replicas;
 use crate::detect::reporter::{Reporter, get_revocation_marker, reports_site};
 use crate::fleet::congestion::Congestion;
 use crate::fleet::directory::is_vessel_node;
+use crate::fleet::preview::{PreviewRelay, PreviewSender, prepare_summaries};
 use crate::fleet::ring::{Notifier, RingOwner};
 use crate::fleet::route_check::RouteCheck;
 use crate::fleet::site_status::{send_site_status, send_uplink_site_status};
 use crate::fleet::summaries::SummaryServer;
-use crate::fleet::uplink::{Gateway, ShoreContact, announce_reached_sites};
+use crate::fleet::uplink::{Gateway, ShoreContact, UplinkBudget, announce_reached_sites};
 use crate::fleet::{
     announce_changes, load_directory, reconcile_console, reconcile_replicas, reconcile_shore_links,
     store_directory,
@@ -94,9 +95,12 @@ pub struct Mesh {
     pub(crate) gateway: Gateway,
     congestion: Congestion,
     pub(crate) shore_contact: ShoreContact,
+    pub(crate) uplink_budget: UplinkBudget,
     pub(crate) feed_server: SummaryServer,
     pub(crate) ring: RingOwner,
     pub(crate) notifier: Notifier,
+    pub(crate) preview_sender: PreviewSender,
+    pub(crate) preview_relay: PreviewRelay,
     pub(crate) proof_server: ProofServer,
     pub(crate) evidence_repair: EvidenceRepair,
     pub(crate) decider: Decider,
@@ -145,6 +149,7 @@ impl Mesh {
             backup_holder: BackupHolder::load(&mut context),
             filter_store: FilterStore::load(&mut context),
             filter_recovery: FilterRecovery::default(),
+            uplink_budget: UplinkBudget::load(&mut context),
             context,
             replicas: Replicas::default(),
             tree: Tree::default(),
@@ -157,6 +162,8 @@ impl Mesh {
             feed_server: SummaryServer::default(),
             ring: RingOwner::default(),
             notifier: Notifier::default(),
+            preview_sender: PreviewSender::default(),
+            preview_relay: PreviewRelay::default(),
             proof_server: ProofServer::default(),
             congestion: Congestion::default(),
             evidence_repair: EvidenceRepair::default(),
@@ -267,6 +274,12 @@ impl Mesh {
             .advance_clock(now, self.reconciled_ms + RECONCILE_DEADLINE_MS);
         self.bulk.observe_time(self.context.clock_ms);
         self.has_new_input = true;
+    }
+
+    /// Reports the bytes that this process has sent to other sites and received from them since its start,
+    /// including all headers. They count against a vessel's daily budget.
+    pub fn record_wan_bytes(&mut self, byte_count: u64) {
+        self.uplink_budget.set_wan_bytes(byte_count);
     }
 
     /// Reports that the time of [`Mesh::poll_timeout`] has come.
@@ -398,8 +411,14 @@ impl Mesh {
         let (finder, mut parts) = self.split_copy_finder();
         self.has_unfinished_work |= finder.run_slice(&mut parts);
         self.route_signals();
-        self.has_unfinished_work |= self.run_score_slice();
         self.has_unfinished_work |= self.replicas.run_partial_work(&mut self.context);
+        self.has_unfinished_work |= self.run_score_slice()
+            | (self.preview_sender).run_slice(
+                &mut self.context,
+                &mut self.replicas,
+                &mut self.feed_server,
+            )
+            | (self.preview_relay).run_slice(&mut self.context, &mut self.feed_server);
         self.proof_server
             .answer_proof_requests(&mut self.context, &self.replicas);
         self.flush_links();
@@ -445,7 +464,10 @@ impl Mesh {
             self.gateway.get_uplink().is_some(),
         );
         announce_changes(&mut self.context);
+        (self.uplink_budget).reconcile_usage(&mut self.context, &self.replicator);
         if is_vessel_node(&self.context.identity) {
+            let is_exhausted = self.uplink_budget.is_exhausted(&self.context);
+            (self.replicator).set_evidence_paused(&mut self.context, is_exhausted);
             self.congestion.reconcile_congestion(&mut self.context);
             self.gateway.reconcile_gateway(
                 &mut self.context,
@@ -453,8 +475,16 @@ impl Mesh {
                 &mut self.route_check,
             );
             self.route_signals();
+            self.preview_sender.reconcile_preview(
+                &mut self.context,
+                &mut self.replicator,
+                &mut self.feed_server,
+                self.gateway.get_uplink(),
+            );
             send_uplink_site_status(&mut self.context, &mut self.replicator, &self.gateway);
             self.shore_contact.update_report(&mut self.context);
+            let waiting_count = self.shore_contact.count_waiting_entries(&self.context);
+            prepare_summaries(&mut self.context, &mut self.feed_server, waiting_count);
         } else {
             reconcile_shore_links(&mut self.context, &self.replicas);
             self.congestion.reconcile_congestion(&mut self.context);
@@ -478,6 +508,11 @@ impl Mesh {
                 .reconcile_audits(&mut self.context, &mut self.replicas, &mut self.ring);
             self.feed_server
                 .reconcile_sites(&mut self.context, &self.replicas);
+            self.preview_relay.reconcile_recipients(
+                &mut self.context,
+                &self.replicator,
+                &mut self.feed_server,
+            );
             send_site_status(
                 &mut self.context,
                 &self.replicas,
@@ -629,6 +664,11 @@ impl Mesh {
         for connection in connections {
             let has_sent_first = self.control.flush_upload(&mut self.context, connection);
             let has_sent_copies = self.context.links.send_urgent_copies(connection);
+            let has_sent_preview = (self.preview_sender).flush_preview(
+                &mut self.context,
+                &mut self.replicator,
+                connection,
+            );
             let has_sent = [Priority::Live, Priority::Backlog].map(|priority| {
                 self.replicator.flush_subscriptions(
                     &mut self.context,
@@ -639,7 +679,7 @@ impl Mesh {
                     .feed_server
                     .flush_feeds(&mut self.context.links, connection, priority)
             });
-            if has_sent_first || has_sent_copies || has_sent.contains(&true) {
+            if has_sent_first || has_sent_copies || has_sent_preview || has_sent.contains(&true) {
                 self.context.links.advance_pace(connection);
             }
         }

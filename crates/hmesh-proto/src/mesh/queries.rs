@@ -313,6 +313,7 @@ impl Mesh {
                     backlog_entries: self
                         .count_outage_entries()
                         .unwrap_or(site_status.backlog_entries),
+                    uplink_usage: self.uplink_budget.get_usage(*id, self.context.unix_ms),
                     rule_version,
                     health: match self.context.identity.role {
                         Role::Console => {
@@ -382,6 +383,9 @@ impl Mesh {
             ("evaluations", "Exact evaluations of candidate episodes", counts.evaluations),
             ("verdicts_decided", "Verdicts written by this node", counts.verdicts),
             ("findings_decided", "Findings written by this node", counts.findings),
+            ("preview_record_bytes", "Bytes of summaries that this gateway has sent ahead of its waiting evidence", counts.preview_record_bytes),
+            ("preview_facts", "Facts that it has sent ahead because a ring owner watches their key", counts.preview_facts),
+            ("preview_chunks", "Chunks that it has sent ahead because a ring owner needs their proof", counts.requested_chunks),
             ("head_requests", "Proofs that had to wait for a signature from a vessel", counts.head_requests),
             ("feed_records", "Summaries and their changes received as a ring owner", counts.feed_records),
             ("watches_started", "Episodes whose facts this node has requested as a ring owner", counts.watches),
@@ -404,6 +408,8 @@ impl Mesh {
             ("owned_partitions", "Ring partitions that this node owns", self.count_owned_partitions() as u64),
             ("ring_loading", "1 while this ring owner lacks a site's summaries, or has yet to evaluate some or to fetch their facts", self.ring.check_summaries(|summaries| summaries.is_loading(&self.context)).into()),
             ("uplink_backlog_entries", "Entries that wait for the satellite link", self.replicator.count_uplink_backlog().max(outage_entries.unwrap_or(0))),
+            ("uplink_budget_used_bytes", "On a metered vessel, its satellite traffic of this UTC day", (self.uplink_budget.get_usage(self.context.identity.site, self.context.unix_ms)).map_or(0, |usage| usage.used_bytes)),
+            ("uplink_budget_exhausted", "1 while evidence waits for the next day's budget", self.uplink_budget.is_exhausted(&self.context).into()),
             ("uplink_contact_age_seconds", "On a vessel, the time since the shore was last heard", get_age_seconds(self.shore_contact.get_contact_ms())),
             ("watches", "Undecided episodes that this ring owner cannot rule out from the summaries", watch_count as u64),
             ("evidence_age_seconds", "How far back the stored evidence reaches", get_age_seconds(storage.oldest_evidence_ms)),

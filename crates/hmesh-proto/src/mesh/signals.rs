@@ -73,6 +73,7 @@ impl Mesh {
         let rules = self.context.rules.clone();
         self.replicas.handle_new_rules(&mut self.context);
         self.feed_server.handle_new_rules(&self.context);
+        self.preview_sender.end_preview(&mut self.context);
         self.ring.handle_new_rules(&mut self.context);
         self.context.outputs.push_back(Output::RulesChanged(rules));
     }

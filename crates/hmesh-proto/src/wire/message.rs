@@ -12,7 +12,7 @@ use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Sketch, SummaryReply, SummaryRequest};
+use super::{PreviewReply, PreviewRequest, Sketch, SummaryReply, SummaryRequest};
 use crate::encoding::encode;
 use crate::log::{ChunkId, Coverage, LogId, PartialExpiry, Position, Proof};
 
@@ -478,6 +478,11 @@ pub enum Message {
     /// `Health` with its `block_ids`, if it has any.
     HealthAndBlocks(SiteId, Box<Health>, Vec<u32>),
     Announcement(Box<Announcement>),
+    /// The number names the preview on this link.
+    PreviewRequest(SiteId, u64, PreviewRequest),
+    PreviewReply(SiteId, u64, PreviewReply),
+    /// Only a vessel with a daily budget has one.
+    UplinkUsage(SiteId, hmesh_api::UplinkUsage),
     /// Precedes the `Proof` with this `id` if some of its entries did not reach the holder on time: by
     /// how many seconds each of those was late, if that is known.
     ProofDelays {
@@ -514,6 +519,8 @@ impl Message {
     pub fn get_priority(&self) -> Option<Priority> {
         match self {
             Message::Unknown(priority) => *priority,
+            Message::PreviewReply(_, _, reply) => Some(reply.get_priority()),
+            Message::PreviewRequest(_, _, PreviewRequest::Watch { .. }) => Some(Priority::Live),
             Message::SummaryReply(_, _, reply) => Some(reply.get_priority()),
             Message::Control(ControlMessage::Fragment { id, .. }) => Some(id.get_priority()),
             Message::Control(ControlMessage::PublicationTimes(priority, _))

@@ -1,16 +1,20 @@
 //! What travels on a connection.
 
 mod event_filter;
+mod fact_batch;
 mod history;
 mod member;
 mod message;
+mod preview;
 mod sketch;
 mod summary;
 
 pub use self::event_filter::{EventFilter, FilterId};
+pub use self::fact_batch::FactBatch;
 pub use self::history::*;
 pub use self::member::*;
 pub use self::message::*;
+pub use self::preview::*;
 pub use hmesh_log::{Decoder, Encoder};
 
 pub use self::sketch::{CELL_BYTES, Sketch};

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use hmesh_correlate::{CounterId, Episode, Key};
+use hmesh_correlate::{CounterId, Episode, Key, VALID_TIMES_MS};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::Priority;
+use super::{PreviewUpdate, Priority};
 
 /// The first bytes of an episode's id. A collision only postpones a watch.
 pub type EpisodePrefix = [u8; 8];
@@ -20,6 +20,14 @@ pub struct KeySelector {
     pub times_ms: Range<i64>,
     /// The channel of the stored facts.
     pub priority: Priority,
+}
+
+impl KeySelector {
+    pub fn has_valid_times(&self) -> bool {
+        [self.times_ms.start, self.times_ms.end]
+            .iter()
+            .all(|time_ms| VALID_TIMES_MS.contains(time_ms))
+    }
 }
 
 /// From a ring owner to a holder.
@@ -95,6 +103,8 @@ pub enum SummaryReply {
     Degraded(bool),
     /// Repeated while the holder receives old evidence of the feed's partitions, which may include copies.
     ReceivingBacklog,
+    /// A part of a vessel's preview, which the number names on this feed.
+    Preview(u64, PreviewUpdate),
 }
 
 impl SummaryReply {
@@ -105,6 +115,7 @@ impl SummaryReply {
             | Self::Verdict(priority, _)
             | Self::VerdictsEnd(priority, _) => *priority,
             Self::Degraded(_) | Self::ReceivingBacklog => Priority::Live,
+            Self::Preview(_, update) => update.get_priority(),
             Self::Decided(_) | Self::Complete(_) => Priority::Backlog,
         }
     }

@@ -83,8 +83,9 @@ fn must_stay_in_mirrors(
         }) && !history.is_disk_lost(origin, submission.sent_ms, end_ms)
             && !(mirrors.clone()).any(|node| history.is_disk_lost(node, start_ms, i64::MAX))
     };
-    // A site that only dials out mirrors no other.
-    mirrors.clone().any(|node| topology.has_inbound_port(node))
+    // A site that only dials out mirrors no other, and a vessel beyond its budget uploads nothing unasked.
+    !topology.is_metered(origin)
+        && mirrors.clone().any(|node| topology.has_inbound_port(node))
         && (submission.acknowledged_ms)
             .is_some_and(|start_ms| iter_contact_starts_ms(history, start_ms).any(is_uploaded))
 }

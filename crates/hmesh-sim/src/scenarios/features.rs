@@ -65,7 +65,7 @@ pub enum Feature {
     OldEvents,
     /// Nodes have unequal disk budgets, which other files nearly or wholly use up
     DiskBudgets,
-    /// A vessel returns with a backlog that is long enough to be outlined
+    /// A vessel returns with a backlog that is long enough for its preview to matter
     Backlog,
     /// Two collectors, in one site or two, get one host's events, at once or as a replay
     CopiedStreams,
@@ -99,6 +99,10 @@ pub enum Feature {
     SlowRoles,
     /// A shore site has a thin link, which the evidence of another fills
     ThinLink,
+    /// A vessel's link drops to 64 or 128 kbit/s, which its evidence exceeds
+    ThinUplink,
+    /// A vessel has used its daily budget, so only requested evidence leaves it
+    MeteredUplink,
     /// Operators block and unblock a few users, at any server
     Blocks,
     /// The ring owners of a watched key crash, around the arrival of its last event
@@ -132,6 +136,7 @@ impl Feature {
             | Feature::LateRestarts
             | Feature::CopiedBursts
             | Feature::Saturation
+            | Feature::ThinUplink
             | Feature::ThinLink => SLOW_FEATURE_PROBABILITY,
             Feature::Leaves => LEAVES_PROBABILITY,
             _ => FEATURE_PROBABILITY,
@@ -232,6 +237,11 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             }
             Feature::Handoffs => (0..3).for_each(|_| add_handoff(scenario, rng, end_ms)),
             Feature::ThinLink => add_thin_link(scenario, rng, end_ms),
+            Feature::ThinUplink => add_thin_uplink(scenario, rng, end_ms),
+            Feature::MeteredUplink => {
+                let vessel = choose_vessel(&scenario.topology, rng);
+                scenario.topology.metered_vessels.extend(vessel);
+            }
             Feature::FullDisk => {
                 let target = choose_one(rng, &Target::ROLES);
                 let start_ms = rng.random_range(0..end_ms / 2);
@@ -262,6 +272,42 @@ fn add_thin_link(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
     for sent_ms in (start_ms..).step_by(1000).take(4) {
         let node = rng.random_range(scenario.topology.get_site_hosts(busy_site));
         add_distinct_entities(scenario, rng, node, sent_ms);
+    }
+}
+
+fn choose_vessel(topology: &Topology, rng: &mut impl Rng) -> Option<usize> {
+    (topology.get_shore_sites().end..topology.get_sites().end).choose(rng)
+}
+
+/// Slows a vessel's link, queues up to a minute of evidence on it, and adds attacks that must overtake that.
+fn add_thin_uplink(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
+    let Some(site) = choose_vessel(&scenario.topology, rng) else {
+        return;
+    };
+    let (start_ms, kbit_s) = (rng.random_range(0..end_ms / 2), choose_one(rng, &[64, 128]));
+    scenario.add_fault(
+        start_ms,
+        end_ms - start_ms,
+        Fault::ThinLink { site, kbit_s },
+    );
+    let vessel = scenario.topology.get_site_hosts(site);
+    for sent_ms in (start_ms..).step_by(1000).take(15) {
+        let node = rng.random_range(vessel.clone());
+        add_distinct_entities(scenario, rng, node, sent_ms);
+    }
+    for _ in 0..6 {
+        let (rule, attacked) = (
+            choose_one(rng, RuleKind::BASIC),
+            vessel.start.saturating_sub(vessel.len())..vessel.end,
+        );
+        add_attack(
+            scenario,
+            rng,
+            rule,
+            attacked,
+            start_ms..start_ms + 20_000,
+            0,
+        );
     }
 }
 

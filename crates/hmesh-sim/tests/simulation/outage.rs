@@ -69,7 +69,7 @@ fn build_scenario(entry_count: u32) -> Scenario {
 }
 
 #[test]
-#[should_panic(expected = "delay_ms < 25_000")]
+
 fn late_alerts_of_every_rule_type_precede_the_backlog() {
     // Each backlog needs about 40 s.
     let report = run_scenario(&build_scenario(150_000));

@@ -172,6 +172,12 @@ fn slow_role_holders_and_thin_links_break_no_promise() {
 }
 
 #[test]
+fn thin_and_metered_uplinks_break_no_promise() {
+    assert_promises_with(Feature::ThinUplink, 2);
+    assert_promises_with(Feature::MeteredUplink, 8);
+}
+
+#[test]
 fn sequences_of_packs_break_no_promise() {
     assert_promises_with(Feature::PackSequences, 40);
 }

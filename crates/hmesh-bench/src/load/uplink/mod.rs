@@ -60,6 +60,9 @@ pub struct UplinkOptions {
     /// The link's rate in each direction
     #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..))]
     kbit_s: u32,
+    /// The vessel's daily byte budget. With 0, only verdicts, summaries and requested evidence cross
+    #[arg(long)]
+    daily_budget_mib: Option<u32>,
     /// The link's loss in each direction
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(0..100))]
     loss_percent: u8,
@@ -138,6 +141,7 @@ pub fn run_uplink_benchmark(options: &UplinkOptions) -> anyhow::Result<()> {
     ])?;
     let vessel = &mut topology.sites[VESSEL_SITE];
     vessel.kbit_s = Some(options.kbit_s);
+    vessel.daily_budget_mib = options.daily_budget_mib;
     vessel.loss_percent = options.loss_percent.into();
     vessel.loss_burst_ms = options.loss_burst_ms;
     let executable = options

@@ -17,7 +17,6 @@ use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::ring::RingOwner;
 use crate::log::{Position, Proof};
-use crate::timing::RECENT_EVENT_MS;
 use crate::wire::{Message, ProofQuery};
 
 const SAMPLE_NODES: usize = 4;
@@ -133,17 +132,15 @@ impl Proving {
         }
     }
 
-    /// Whether the open requests are for old facts of vessels whose backlogs are arriving. Hundreds of
+    /// Whether the open requests are for facts that may still wait on their vessels. Hundreds of
     /// candidates wait for those chunks at once, and finding each witness again would saturate the owner.
-    pub fn awaits_backlog(&self, context: &Context, ring: &RingOwner) -> bool {
+    pub fn awaits_backlog(&self, ring: &RingOwner) -> bool {
         self.has_open_requests()
             && self.repeat_count < MAX_REPEAT_COUNT
             && self.unproven.iter().all(|fact| {
                 let site = SiteId(fact.source.site);
                 self.requests.contains_key(&site)
-                    && context.directory.is_vessel(site)
-                    && context.unix_ms - fact.contribution.time_ms > RECENT_EVENT_MS
-                    && ring.is_feed_relaying_backlog(context, site, RECENT_EVENT_MS)
+                    && ring.check_summaries(|owner| owner.has_preview(site))
             })
     }
 

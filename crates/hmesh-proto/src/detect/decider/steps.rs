@@ -374,7 +374,7 @@ impl Decider {
                 false => Self::request_copies(parts.context, *tier, proving),
             };
         }
-        if proving.awaits_backlog(parts.context, parts.ring) {
+        if proving.awaits_backlog(parts.ring) {
             proving.reset_requests(clock_ms);
         } else if *tier == Tier::Ring || !proving.has_open_requests() {
             proving.record_failure(candidate.get_attempts());

@@ -10,6 +10,7 @@ use hmesh_verdict::MAX_PROVEN_FACTS;
 use self::scan::{PageRequest, Scans};
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
+use crate::fleet::preview::PreviewRelay;
 use crate::link::SubscriptionKey;
 use crate::log::{ChunkId, Position, Proof};
 use crate::site::replication::request_heads;
@@ -33,6 +34,8 @@ struct DeferredProof {
     connection: ConnectionId,
     id: u64,
     positions: Vec<Position>,
+    /// Whether positions that are not held have been requested from a gateway.
+    awaits_chunks: bool,
     /// The positions whose heads were requested for this proof.
     requested_heads: Vec<Position>,
     received_ms: i64,
@@ -130,6 +133,7 @@ impl ProofServer {
         &mut self,
         context: &mut Context,
         replicas: &mut Replicas,
+        previews: &PreviewRelay,
         (site, connection): SubscriptionKey,
         id: u64,
         query: ProofQuery,
@@ -138,7 +142,8 @@ impl ProofServer {
             ProofQuery::Positions(positions) if positions.len() <= MAX_PROVEN_FACTS => {
                 let mut unsigned = positions.clone();
                 unsigned.retain(|position| context.logs.is_unsigned(*position));
-                if unsigned.is_empty() {
+                let awaits_chunks = previews.request_chunks(context, site, &positions);
+                if unsigned.is_empty() && !awaits_chunks {
                     return send_proof(context, replicas, (connection, id), &positions);
                 } else if self.deferred_proofs.len() >= MAX_DEFERRED_PROOFS {
                     return context.count_drop("proof_request_over_limit");
@@ -154,6 +159,7 @@ impl ProofServer {
                 self.deferred_proofs.push(DeferredProof {
                     connection,
                     id,
+                    awaits_chunks,
                     positions,
                     requested_heads: unsigned,
                     received_ms: context.clock_ms,
@@ -215,14 +221,19 @@ impl ProofServer {
     }
 
     /// Answers the requests whose heads have arrived or whose time is up.
+    ///
+    /// One whose chunks are still in transit gets no answer. The owner then repeats it, whereas after a
+    /// partial proof it would choose other facts, and so request further chunks.
     pub fn answer_proof_requests(&mut self, context: &mut Context, replicas: &Replicas) {
         self.deferred_proofs.retain_mut(|request| {
             let mut positions = request.positions.iter().copied();
+            let lacks_chunks = request.awaits_chunks
+                && !(positions.clone()).all(|position| context.logs.held.contains(position));
             let is_waiting = request.received_ms + HEAD_WAIT_MS > context.clock_ms
-                && positions.any(|position| context.logs.is_unsigned(position));
+                && (lacks_chunks || positions.any(|position| context.logs.is_unsigned(position)));
             if is_waiting {
                 request.repeat_head_request(context, replicas);
-            } else {
+            } else if !lacks_chunks {
                 send_proof(
                     context,
                     replicas,

@@ -36,8 +36,8 @@ fn is_doubtful_copy(context: &Context, fact: &Fact) -> bool {
         && (context.logs).has_deleted_copies_at(fact.contribution.time_ms)
 }
 
-struct ServedWatch {
-    selector: KeySelector,
+pub struct ServedWatch {
+    pub selector: KeySelector,
     /// The time and the source of the oldest fact that a page has had.
     cursor: Option<(i64, Source)>,
     page_length: usize,
@@ -48,13 +48,23 @@ struct ServedWatch {
 }
 
 impl ServedWatch {
-    fn is_derived_by(&self, rules: &RuleSet) -> bool {
+    pub fn new(selector: KeySelector) -> Self {
+        Self {
+            selector,
+            cursor: None,
+            page_length: FIRST_PAGE_FACTS,
+            is_postponed: false,
+            is_suspended: false,
+        }
+    }
+
+    pub fn is_derived_by(&self, rules: &RuleSet) -> bool {
         let rule = rules.get_rule(self.selector.key.rule);
         rule.is_some_and(|rule| rule.derivation_id() == self.selector.derivation_id)
     }
 
     /// Returns `None` until the index has the selected facts.
-    fn read_page(
+    pub fn read_page(
         &mut self,
         context: &Context,
         replicas: &mut Replicas,
@@ -133,17 +143,16 @@ impl KeyServer {
         self.requested_verdicts[priority as usize].push_back((id, episode));
     }
 
+    pub fn iter_watches(&self) -> impl Iterator<Item = (u64, &KeySelector)> {
+        self.watches
+            .iter()
+            .map(|(id, watch)| (*id, &watch.selector))
+    }
+
     pub fn add_watch(&mut self, id: u64, selector: KeySelector) {
         self.remove_watch(id);
         (self.ids_by_key.entry(selector.key.clone()).or_default()).push(id);
-        let watch = ServedWatch {
-            selector,
-            cursor: None,
-            page_length: FIRST_PAGE_FACTS,
-            is_postponed: false,
-            is_suspended: false,
-        };
-        self.watches.insert(id, watch);
+        self.watches.insert(id, ServedWatch::new(selector));
         self.request_page(id);
     }
 
@@ -233,7 +242,7 @@ impl KeyServer {
         is_watched
     }
 
-    fn build_reply(
+    pub fn build_reply(
         &mut self,
         priority: Priority,
         facts: &[Fact],

@@ -16,8 +16,10 @@ mod server;
 mod update_queue;
 mod watches;
 
+pub use self::held::ExportCursor;
 #[cfg(test)]
-pub use self::held::{ExportCursor, HeldSummaries, SAVE_INTERVAL_MS};
+pub use self::held::{HeldSummaries, SAVE_INTERVAL_MS};
+pub use self::key_server::ServedWatch;
 pub use self::owner::{Delivery, SummaryOwner};
 pub use self::server::SummaryServer;
 #[cfg(test)]

@@ -22,7 +22,9 @@ use crate::context::Context;
 use crate::link::SubscriptionKey;
 use crate::log::Position;
 use crate::timing::{RANK_WAIT_MS, SINGLE_SITE_WAIT_MS, VERDICT_TRANSIT_MS};
-use crate::wire::{Decoder, KeySelector, Message, PageEnd, Priority, SummaryReply, SummaryRequest};
+use crate::wire::{
+    Decoder, KeySelector, Message, PageEnd, PreviewUpdate, Priority, SummaryReply, SummaryRequest,
+};
 
 /// A key is watched early for the events of this recent past, and of the future.
 const EARLY_AGE_MS: i64 = 60_000;
@@ -284,6 +286,19 @@ impl SummaryOwner {
                 context.counters.feed_records += count as u64;
                 feed.loaded_record_count += usize::from(!is_live && !feed.is_complete) * count;
                 self.evaluate_entities(context, Evaluation::Live, usize::MAX);
+            }
+            SummaryReply::Preview(id, PreviewUpdate::Records(priority, batch)) => {
+                let (id, is_live) = ((feed.table_id, id), priority == Priority::Live);
+                if self.table.add_preview_batch(id, &batch, is_live).is_none() {
+                    context.reject_link(connection, "message_malformed");
+                }
+                self.evaluate_entities(context, Evaluation::Live, usize::MAX);
+            }
+            SummaryReply::Preview(id, PreviewUpdate::Defaults(defaults)) => {
+                (self.table).set_preview_defaults((feed.table_id, id), defaults)
+            }
+            SummaryReply::Preview(id, PreviewUpdate::End) => {
+                self.table.end_preview((feed.table_id, id))
             }
             SummaryReply::Decided(prefixes) => self.watches.add_claims(site, prefixes),
             SummaryReply::Complete(is_complete) => {
@@ -547,6 +562,11 @@ impl SummaryOwner {
             && (self.watches.get_watch(episode))
                 .and_then(|watch| watch.sites.get(&site))
                 .is_none_or(|progress| progress.end == Some(PageEnd::Complete))
+    }
+
+    /// Whether the holder of `site` relays a preview, and so sends facts that it does not hold yet.
+    pub fn has_preview(&self, site: SiteId) -> bool {
+        (self.feeds.get(&site)).is_some_and(|feed| self.table.has_preview(feed.table_id))
     }
 
     /// Returns the time since which the holder of `site` has been degraded.

@@ -92,6 +92,14 @@ impl ServedFeed {
         }
     }
 
+    pub fn get_partitions(&self) -> &[u16] {
+        &self.partitions
+    }
+
+    pub fn get_counters(&self) -> &[CounterId] {
+        &self.counters
+    }
+
     pub fn has_partition(&self, partition: u16) -> bool {
         self.partitions.binary_search(&partition).is_ok()
     }

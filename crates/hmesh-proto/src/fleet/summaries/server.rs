@@ -6,13 +6,13 @@ use std::sync::Arc;
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{
     CounterId, Episode, Fact, PARTITION_BITS, PARTITION_COUNT, SummaryPlan, SummaryUpdate,
-    VALID_TIMES_MS, split_postings,
+    split_postings,
 };
 use hmesh_identity::SiteId;
 use smallvec::SmallVec;
 
 use super::get_first_retained_day;
-use super::held::HeldSummaries;
+use super::held::{ExportCursor, HeldSummaries};
 use super::served_feed::{ServedFeed, has_window};
 use crate::context::Context;
 use crate::detect::replicas::{Replicas, may_hold_site};
@@ -96,7 +96,7 @@ pub struct SummaryServer {
 }
 
 impl SummaryServer {
-    fn get_plan(&mut self, context: &Context) -> Arc<SummaryPlan> {
+    pub fn get_plan(&mut self, context: &Context) -> Arc<SummaryPlan> {
         let compile_plan = || Arc::new(SummaryPlan::new(context.rules.clone()));
         self.plan.get_or_insert_with(compile_plan).clone()
     }
@@ -131,6 +131,66 @@ impl SummaryServer {
     pub fn iter_site_feeds(&self, site: SiteId) -> impl Iterator<Item = SubscriptionKey> {
         (self.sites.get(&site).into_iter())
             .flat_map(move |served| served.feeds.keys().map(move |link| (site, *link)))
+    }
+
+    pub fn iter_served_feeds(
+        &self,
+        site: SiteId,
+    ) -> impl Iterator<Item = (ConnectionId, &ServedFeed)> {
+        let feeds = self
+            .sites
+            .get(&site)
+            .into_iter()
+            .flat_map(|served| &served.feeds);
+        feeds.map(|(connection, feed)| (*connection, feed))
+    }
+
+    /// Sends `facts` of watched keys that this node does not hold.
+    pub fn send_facts(
+        &mut self,
+        links: &mut Links,
+        key: SubscriptionKey,
+        priority: Priority,
+        facts: &[Fact],
+    ) {
+        if let Some(feed) =
+            (self.sites.get_mut(&key.0)).and_then(|served| served.feeds.get_mut(&key.1))
+        {
+            let reply = feed.keys.build_reply(priority, facts, None);
+            feed.send_reply(links, reply);
+        }
+    }
+
+    /// Keeps the summaries of this node's site from now on.
+    pub fn open_own_site(&mut self, context: &mut Context) {
+        self.open_site(context, context.identity.site);
+    }
+
+    /// Returns some records of this node's site from `day` and `cursor` on, which move to ever older days.
+    /// Returns `None` while the summaries are incomplete.
+    pub fn export_own_records(
+        &mut self,
+        context: &mut Context,
+        (day, cursor): &mut (i32, ExportCursor),
+    ) -> Option<Vec<Vec<u8>>> {
+        const BATCHES_PER_CALL: usize = 4;
+        let counters = self.get_plan(context).list_counters();
+        let held = &mut self.open_site(context, context.identity.site).held;
+        let counter_map = (!held.is_replaying()).then(|| held.table.map_counters(&counters))?;
+        let (partitions, mut batches) = (Vec::from_iter(0..PARTITION_COUNT), Vec::new());
+        while batches.len() < BATCHES_PER_CALL {
+            if !held.export_slice(
+                context,
+                (*day, &partitions, cursor),
+                &counter_map,
+                &mut batches,
+            ) {
+                *day = held.table.find_day_before(*day).unwrap_or(i32::MIN);
+                *cursor = ExportCursor::default();
+                break;
+            }
+        }
+        Some(batches)
     }
 
     pub fn iter_status_cursors(
@@ -181,8 +241,7 @@ impl SummaryServer {
         };
         match request {
             SummaryRequest::Watch { id, selector } => {
-                let times_ms = [selector.times_ms.start, selector.times_ms.end];
-                if !(times_ms.iter()).all(|time_ms| VALID_TIMES_MS.contains(time_ms)) {
+                if !selector.has_valid_times() {
                     return context.reject_link(connection, "feed_refused");
                 }
                 feed.keys.add_watch(id, selector);

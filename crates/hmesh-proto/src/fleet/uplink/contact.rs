@@ -76,6 +76,11 @@ impl ShoreContact {
         self.report.contact_ms
     }
 
+    /// Returns the waiting entries of the gateway's last report, or of the present outage.
+    pub fn count_waiting_entries(&self, context: &Context) -> u64 {
+        (self.count_outage_entries(context)).unwrap_or(self.report.backlog_entries)
+    }
+
     /// Returns the number of waiting entries, unless the gateway's report is current.
     pub fn count_outage_entries(&self, context: &Context) -> Option<u64> {
         (self.reported_ms)

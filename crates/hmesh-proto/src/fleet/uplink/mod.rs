@@ -5,6 +5,7 @@
 //! to two. Heartbeats over the satellite are too rare for a quick failover, so each end's failure
 //! is detected by its neighbours: the gateway's by the tree, and a mirror's by the other mirrors.
 
+mod budget;
 mod contact;
 mod dial_schedule;
 mod links;
@@ -17,6 +18,7 @@ use std::net::SocketAddr;
 use hmesh_api::ConnectionId;
 use hmesh_identity::{NodeId, SiteId};
 
+pub use self::budget::UplinkBudget;
 pub use self::contact::ShoreContact;
 use self::dial_schedule::{DialSchedule, STARTING_RANK};
 use self::links::select_best_reach;
@@ -387,7 +389,7 @@ impl Gateway {
                 Purpose::Uplink,
             );
             if current != uplink {
-                self.early_upload = (!may_overlap)
+                self.early_upload = (!may_overlap && !replicator.is_evidence_paused())
                     .then(|| self.start_early_upload(context, connection, &mirrors))
                     .flatten();
             }

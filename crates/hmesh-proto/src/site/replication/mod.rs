@@ -26,6 +26,7 @@ mod urgency;
 mod urgent_upload;
 mod verdict_queue;
 mod verdict_relay;
+mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -175,6 +176,8 @@ pub struct Replicator {
     /// them first.
     urgent_chunks: VecDeque<ChunkId>,
 
+    /// Whether the vessel has used its daily budget.
+    is_evidence_paused: bool,
     recent_chunks: RecentChunks,
     live_changes: LiveChanges,
     resend_requests: BTreeMap<(ChunkId, ConnectionId), receive::ResendRequest>,
@@ -344,12 +347,13 @@ impl Replicator {
                     let bytes_per_second =
                         recent_chunks.estimate_upload_rate(&covered, context.clock_ms);
                     context.links.inherit_rate(connection, bytes_per_second);
-                    for chunk in recent_chunks.iter_live(context.clock_ms) {
-                        outbound.prioritize_chunk(chunk);
-                    }
-                    for chunk in &self.urgent_chunks {
-                        outbound.prioritize_chunk(*chunk);
-                    }
+                    outbound.is_evidence_paused = self.is_evidence_paused;
+                    (recent_chunks.iter_live(context.clock_ms))
+                        .chain(self.urgent_chunks.iter().copied())
+                        .filter(|chunk| {
+                            !(self.is_evidence_paused && chunk.log.stream.is_evidence())
+                        })
+                        .for_each(|chunk| outbound.prioritize_chunk(chunk));
                 }
                 let is_to_holder = outbound.is_to_holder();
                 self.recipients
@@ -435,7 +439,7 @@ impl Replicator {
                     && let Some(outbound) = self.outbound.get_mut(&key)
                 {
                     outbound.queue_resend(chunk, offset);
-                    if self.urgent_chunks.contains(&chunk) {
+                    if self.urgent_chunks.contains(&chunk) || outbound.is_evidence_paused {
                         outbound.prioritize_chunk(chunk);
                     }
                     context.links.schedule_flush(connection, Urgency::Immediate);

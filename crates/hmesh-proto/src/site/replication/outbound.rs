@@ -11,7 +11,7 @@ use super::urgent_upload::UrgentUpload;
 use super::verdict_queue::{VerdictClass, VerdictQueue};
 use super::verdict_relay::VerdictRelay;
 use super::{ChangeClass, is_within_range_limit};
-use crate::link::{Shares, SiteStatusCursor};
+use crate::link::{Link, Shares, SiteStatusCursor};
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Piece, Position, Stream};
 use crate::wire::{Priority, Purpose};
 
@@ -28,6 +28,9 @@ const MAX_TOTAL_WAITING_CHUNKS: usize = 16;
 const MAX_STORM_WAITING_CHUNKS: usize = 256;
 /// A diverted log returns to the live channel once it fills no chunk for this long.
 const DIVERSION_MS: i64 = 4000;
+/// During a preview, live evidence is sent only while less than this part of the window is in flight: about
+/// a round trip, so that it builds no queue.
+const PREVIEW_WINDOW_DIVISOR: u64 = 4;
 /// The weights of the live classes: control, verdicts, and urgent, ordinary and flooded evidence.
 const LIVE_WEIGHTS: [u64; 5] = [16, 16, 16, 4, 1];
 const VERDICT_CLASS: usize = 1;
@@ -79,6 +82,10 @@ pub struct Outbound {
     /// How long the head of an open evidence chunk may lag behind its entries. A head is five
     /// times the size of a contribution.
     pub head_deferral_ms: i64,
+    /// Whether evidence stays in the backlog unless the peer asks for it.
+    pub(super) is_evidence_paused: bool,
+    /// Whether the gateway sends the summaries of what waits on this upload.
+    pub(super) has_preview: bool,
     /// The logs that the peer may not know, for each priority: the channels overtake each other.
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
     /// The next `EvidenceFollows`, which precedes all further live pieces.
@@ -175,6 +182,8 @@ impl Outbound {
             purpose,
             site_status: SiteStatusCursor::default(),
             head_deferral_ms: 0,
+            is_evidence_paused: false,
+            has_preview: false,
             deferred_heads_ms: FxHashMap::default(),
             head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
@@ -226,6 +235,23 @@ impl Outbound {
     /// Whether the peer refuses entries that no head covers: heads are not deferred in the tree.
     pub fn needs_heads(&self) -> bool {
         self.purpose == Purpose::Tree
+    }
+
+    /// Returns the evidence of the backlog, and with `includes_live` that of the live queue. A range may
+    /// reach beyond the entries of an open chunk.
+    pub(super) fn list_unsent_evidence(&self, includes_live: bool) -> Coverage {
+        let live = (self.live.iter().filter(|_| includes_live))
+            .map(|(chunk, pending)| (chunk.log, chunk.get_range_from(pending.offset)));
+        (self.backlog.iter().chain(live))
+            .filter(|(log, _)| log.stream.is_evidence())
+            .collect()
+    }
+
+    pub(super) fn has_unsent_part(&self, chunk: ChunkId) -> bool {
+        self.live.contains_key(&chunk)
+            || (self.backlog.intersect(chunk.log, chunk.get_range_from(0)))
+                .next()
+                .is_some()
     }
 
     pub(super) fn get_held_by_peer(&self) -> &Coverage {
@@ -284,6 +310,9 @@ impl Outbound {
         clock_ms: i64,
     ) -> Priority {
         let log = change.chunk.log;
+        if self.is_evidence_paused && log.stream.is_evidence() {
+            return Priority::Backlog;
+        }
         if let Some(filled_ms) = self.diverted_logs.get_mut(&log) {
             if clock_ms - *filled_ms < DIVERSION_MS && self.backlog.get_last_range(log).is_some() {
                 if change.offsets.end == log.get_chunk_length() {
@@ -329,6 +358,21 @@ impl Outbound {
             (self.backlog).insert(chunk.log, chunk.get_range_from(offset.min(last_offset)));
             self.diverted_logs.insert(chunk.log, clock_ms);
         }
+    }
+
+    /// Moves the entries of the live evidence that the peer has not asked for to the backlog. The heads of
+    /// entries that it has still follow.
+    pub fn withhold_live_evidence(&mut self, held: &Coverage) {
+        self.live.retain(|chunk, pending| {
+            let mut unsent = held
+                .intersect(chunk.log, chunk.get_range_from(pending.offset))
+                .peekable();
+            let is_kept = !chunk.log.stream.is_evidence()
+                || self.urgent.contains(chunk)
+                || unsent.peek().is_none();
+            (self.backlog).extend(unsent.filter(|_| !is_kept).map(|range| (chunk.log, range)));
+            is_kept
+        });
     }
 
     /// Queues a change. Returns whether this subscription carries it.
@@ -546,6 +590,13 @@ impl Outbound {
         has_queued
     }
 
+    /// Whether live evidence must leave the channel to the preview, whose exchange takes three round trips.
+    /// The backlog channel uses what remains of the link.
+    pub(super) fn yields_to_preview(&self, link: &Link) -> bool {
+        self.is_evidence_paused
+            || self.has_preview && link.exceeds_live_share(PREVIEW_WINDOW_DIVISOR)
+    }
+
     /// Whether verdicts wait for the backlog channel, other than duplicates.
     pub fn has_backlog_verdicts(&self) -> bool {
         !self.verdicts[Priority::Backlog as usize].is_empty()
@@ -634,7 +685,8 @@ impl Outbound {
                 .backlog
                 .iter_from(get_first_log(self.last_live_logs[0].site, Stream::Evidence)))
             .map(|(log, _)| log)
-            .next(),
+            .next()
+            .filter(|_| !self.is_evidence_paused),
         ];
         let verdicts = &mut self.verdicts[Priority::Backlog as usize];
         let mut is_pending = first_logs.map(|log| log.is_some());

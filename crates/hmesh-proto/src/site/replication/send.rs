@@ -156,6 +156,12 @@ impl Replicator {
             let priority = outbound.select_priority(change, class, is_recent, context.clock_ms);
             let urgency = match outbound.purpose {
                 Purpose::Tree => class.site_urgency,
+                _ if change.chunk.log.stream.is_evidence()
+                    && (context.links.get(connection))
+                        .is_some_and(|link| outbound.yields_to_preview(link)) =>
+                {
+                    Urgency::Routine
+                }
                 _ => class.fleet_urgency,
             };
             let is_urgent_upload = outbound.is_satellite_upload()
@@ -242,6 +248,9 @@ impl Replicator {
             let message = self.announced.build_message(context, site, positions);
             context.links.send(connection, Message::Sync(site, message));
         }
+        if outbound.is_evidence_paused {
+            outbound.withhold_live_evidence(&context.logs.held);
+        }
         let mut skipped = SkippedChunks::default();
         while let Some(link) = context
             .links
@@ -253,8 +262,8 @@ impl Replicator {
                 || link.count_bytes_in_flight(Priority::Backlog) > 0;
             let is_routine_held = priority == Priority::Live
                 && has_backlog
-                && !outbound.has_storm()
-                && link.is_live_congested();
+                && (!outbound.has_storm() && link.is_live_congested()
+                    || !outbound.is_evidence_paused && outbound.yields_to_preview(link));
             let admission = LiveAdmission {
                 includes_routine: !is_routine_held,
                 includes_storms: link.has_storm_window(),

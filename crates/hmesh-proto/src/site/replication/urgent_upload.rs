@@ -26,9 +26,8 @@ const BYTES_PER_TOKEN: usize = 16;
 const VERDICT_RESERVE_BYTES: u64 = 8 << 10;
 /// The heads of this many of a key's newest facts accompany an urgent one.
 const MAX_EARLIER_FACTS: usize = 16;
-/// An earlier fact in the backlog costs its whole chunk. Those from this long before the upload began
-/// are left to the outlines, or they would take most of a slow link.
-const MAX_OUTAGE_AGE_MS: i64 = 60_000;
+/// An earlier fact in the backlog costs its whole chunk. One that is older than this is left to the preview.
+const MAX_BACKLOG_AGE_MS: i64 = 60_000;
 /// In one batch.
 const MAX_URGENT_PIECES: usize = 32;
 const MAX_TRACKED_HEADS: usize = 2048;
@@ -38,8 +37,6 @@ pub struct UrgentUpload {
     /// Queued on the subscription too, which sends them if the budget does not suffice.
     pub(super) chunks: BTreeSet<ChunkId>,
     contributions: Vec<Contribution>,
-    /// The Unix time at which the upload began.
-    started_ms: Option<i64>,
     /// The pieces that a lost packet may still hold up, by [`Priority`]: the stream's position before
     /// each, its chunk and its offset.
     unacknowledged: [VecDeque<(u64, ChunkId, u8)>; 2],
@@ -68,9 +65,15 @@ impl UrgentUpload {
             .extend(piece.head.map(|head| (piece.chunk, head.entry_count)));
     }
 
-    /// Adds the chunks with the newest facts of the urgent keys, unless their heads have been sent.
-    fn add_earlier_chunks(&mut self, context: &Context, engine: &mut Engine, backlog: &Coverage) {
-        let oldest_ms = *self.started_ms.get_or_insert(context.unix_ms) - MAX_OUTAGE_AGE_MS;
+    /// Adds the chunks with the newest facts of the urgent keys, unless their heads have been sent. With
+    /// `has_preview`, those in the `backlog` stay there.
+    fn add_earlier_chunks(
+        &mut self,
+        context: &Context,
+        engine: &mut Engine,
+        backlog: &Coverage,
+        has_preview: bool,
+    ) {
         for Contribution { key, time_ms, .. } in self.contributions.drain(..) {
             let horizon_ms = context
                 .rules
@@ -79,9 +82,9 @@ impl UrgentUpload {
             let times_ms = time_ms - horizon_ms..time_ms + horizon_ms;
             for fact in engine.load_facts(&key, times_ms, MAX_EARLIER_FACTS) {
                 let position = Position::from(fact.source);
-                let is_from_outage =
-                    fact.contribution.time_ms < oldest_ms && backlog.contains(position);
-                if !is_from_outage
+                let is_deferred =
+                    has_preview || fact.contribution.time_ms < context.unix_ms - MAX_BACKLOG_AGE_MS;
+                if !(is_deferred && backlog.contains(position))
                     && self.signed_counts.get(&position.get_chunk()) <= Some(&position.get_offset())
                 {
                     self.chunks.insert(position.get_chunk());
@@ -99,7 +102,7 @@ impl UrgentUpload {
         }
     }
 
-    fn find_unacknowledged_offset(&self, chunk: ChunkId) -> Option<u8> {
+    pub(super) fn find_unacknowledged_offset(&self, chunk: ChunkId) -> Option<u8> {
         let pieces = self.unacknowledged.iter().flatten();
         pieces
             .filter(|piece| piece.1 == chunk)
@@ -189,11 +192,14 @@ impl Replicator {
             return Urgency::Routine;
         }
         class.fleet_urgency = Urgency::Urgent;
-        for (_, outbound) in self
+        for ((_, connection), outbound) in self
             .outbound
             .range_mut(get_site_keys(SiteId(fact.source.site)))
         {
-            if outbound.is_satellite_upload() {
+            if outbound.is_satellite_upload()
+                && !(context.links.get(*connection))
+                    .is_some_and(|link| outbound.yields_to_preview(link))
+            {
                 outbound
                     .urgent_upload
                     .contributions
@@ -211,7 +217,7 @@ impl Replicator {
         {
             let upload = &mut outbound.urgent_upload;
             if let Some(engine) = replicas.get_engine(site) {
-                upload.add_earlier_chunks(context, engine, &outbound.backlog);
+                upload.add_earlier_chunks(context, engine, &outbound.backlog, outbound.has_preview);
             }
             let chunks = Vec::from_iter(std::mem::take(&mut upload.chunks));
             for batch in chunks.chunk_by(|left, right| {

@@ -96,6 +96,7 @@ fn a_proof_waits_for_a_deferred_head_until_its_timeout() {
         server.handle_proof_request(
             &mut context,
             &mut replicas,
+            &Default::default(),
             (chunk.log.site, owner),
             1,
             query,
@@ -128,7 +129,14 @@ fn a_head_is_requested_once_from_each_upstream() {
     context.logs.accept_piece(&piece, |_, _| START_MS).unwrap();
     let owner = accept_link(&mut context, &issue_node("owner", "port"));
     let query = ProofQuery::Positions(vec![change.chunk.get_position(1)]);
-    server.handle_proof_request(&mut context, &mut replicas, (site, owner), 1, query);
+    server.handle_proof_request(
+        &mut context,
+        &mut replicas,
+        &Default::default(),
+        (site, owner),
+        1,
+        query,
+    );
     for name in ["gateway", "standby"] {
         let uplink = accept_link(&mut context, &issue_node(name, "vessel"));
         replicas.record_change(&context, &change, Some(uplink), Priority::Live);

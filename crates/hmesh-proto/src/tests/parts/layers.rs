@@ -6,7 +6,7 @@ use std::path::Path;
 const MODULE_ORDER: &str = "timing timer address config placement log wire site::membership link \
     fleet::directory context routing detect::replicas site::origin site::replication site::tree \
     site::backpressure site::lag site::flood_backup control control::annotations fleet::route_check \
-    fleet::uplink fleet::summaries fleet::ring fleet fleet::site_status detect::proof_server detect::alert_evidence \
+    fleet::uplink fleet::summaries fleet::ring fleet fleet::site_status fleet::preview detect::proof_server detect::alert_evidence \
     detect::decider detect::reporter site::retention query::lookup query::diagnosis query::health \
     query::announcements query::host_search mesh";
 
