@@ -96,6 +96,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [S11](detection/S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | open |
 | [J15](detection/J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed |
 | [J16](detection/J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed |
+| [N121](detection/N121-metered-vessel-after-a-failure.md) | beyond a vessel's daily budget, cross-site alerts take up to 16 s after a failure | P | open |
 | [J17](detection/J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | partly fixed |
 | [N10](detection/N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed |
 | [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | partly fixed |

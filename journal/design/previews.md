@@ -57,7 +57,7 @@ busiest logs does not help: the others then fit the link exactly, and keep its q
 The transport's byte counters are used, since the protocol sees neither handshakes nor retransmissions. One number for each day, merged by maximum along the tree,
 replaces a counter for each node: it omits only the standby's heartbeats.
 
-A budget of 0 keeps P2: the slowest of 60 attacks took 3.3 s. The vessel then sent 16 kbit/s instead of 31 in its first four minutes, when every entity is new.
+Without failures ([N121](../bugs/detection/N121-metered-vessel-after-a-failure.md)), a budget of 0 keeps P2: the slowest of 60 attacks took 3.3 s. The vessel then sent 16 kbit/s instead of 31 in its first four minutes, when every entity is new.
 A whole day was not measured.
 
 ## Not done
