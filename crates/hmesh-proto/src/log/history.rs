@@ -46,6 +46,8 @@ pub struct RetainedHistory {
     pub confirmed_ms: Option<i64>,
     /// The wall clock of the connected peer that is furthest ahead.
     pub peer_clock_ms: Option<i64>,
+    /// The time that the wall clocks of two sites and of most peers have reached, even if this process's has not.
+    pub consensus_clock_ms: Option<i64>,
     /// The retention period in force, which is at least the configured one.
     pub retention_ms: i64,
     /// The evidence that this node has deleted as expired, under any retention period, precedes this time.
@@ -79,6 +81,7 @@ impl Default for RetainedHistory {
             external_bytes: 0,
             confirmed_ms: None,
             peer_clock_ms: None,
+            consensus_clock_ms: None,
             retention_ms: 0,
             expired_ms: i64::MIN,
             expired_vessel_evidence: Default::default(),

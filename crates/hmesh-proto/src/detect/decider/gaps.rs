@@ -194,7 +194,9 @@ impl Gaps {
             false => (history.site_retentions_ms.get(&site))
                 .map_or(history.retention_ms, |ms| history.retention_ms.min(*ms)),
         };
-        let end_ms = history.confirmed_ms.unwrap_or(0) - retention_ms - query.rule.horizon_ms();
+        // `site` expires evidence by its own clock, also if this node's is slow.
+        let now_ms = history.confirmed_ms.max(history.consensus_clock_ms);
+        let end_ms = now_ms.unwrap_or(0).max(0) - retention_ms - query.rule.horizon_ms();
         self.add_gap(GapCause::Expiry, i64::MIN..end_ms, Some(site));
         if let Some(expiry) = history.partial_expiries.get(&site)
             && expiry.before_ms > query.times_ms.start

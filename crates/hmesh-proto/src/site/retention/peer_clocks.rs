@@ -135,6 +135,20 @@ impl PeerClocks {
         offsets_ms.push(wall_offset_ms);
         let median_ms = *offsets_ms.select_nth_unstable(median_index).1;
         context.clock_error_ms = wall_offset_ms.saturating_sub(median_ms);
+        context.logs.history.consensus_clock_ms = (self.find_two_site_offset_ms(context))
+            .map(|offset_ms| offset_ms.min(median_ms))
+            .map(|offset_ms| offset_ms.saturating_add(context.clock.get_uptime_ms()));
+    }
+
+    /// Returns the highest offset that the wall clocks of peers in two sites have reached.
+    fn find_two_site_offset_ms(&self, context: &Context) -> Option<i64> {
+        let peers = (self.peer_wall_offsets_ms.iter()).filter_map(|(connection, offset_ms)| {
+            Some((*offset_ms, context.links.get_peer(*connection)?.site))
+        });
+        let (_, leading_site) = peers.clone().max()?;
+        (peers.filter(|(_, site)| *site != leading_site))
+            .map(|(offset_ms, _)| offset_ms)
+            .max()
     }
 
     /// Advances the confirmed time, and sets it and the retention period in the log store.
