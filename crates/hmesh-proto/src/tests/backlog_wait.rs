@@ -462,6 +462,24 @@ fn a_node_whose_evidence_has_reached_no_other_is_asked() {
 }
 
 #[test]
+fn a_lagging_shore_site_is_awaited_while_its_links_are_silent() {
+    let mut fleet = Fleet::start(&[("port-a", 4), ("port-b", 2)]);
+    let [copied, other] = ["copied", "other"].map(|user| build_key(SMALL_RULE, user));
+    stall_replication(&mut fleet, ORIGIN..ORIGIN + 1);
+    fleet.submit_events(ORIGIN, &copied, 0..3);
+    fleet.run_for(3 * TIMELY_MS);
+    fleet.network.isolated = (0..4).collect();
+    for key in [&copied, &other] {
+        fleet.submit_events(4, key, 0..2);
+        fleet.submit_events(5, key, 2..3);
+    }
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated.clear();
+    fleet.expect_alert(&other, MAX_WAIT_MS + TIMELY_MS);
+    fleet.expect_no_alert(&copied, REPAIR_MS);
+}
+
+#[test]
 fn a_lag_that_no_probe_has_shown_makes_no_copy_a_second_source() {
     let mut fleet = Fleet::start(&[("port", 40)]);
     fleet.run_for(REPAIR_MS);

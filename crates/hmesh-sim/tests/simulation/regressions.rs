@@ -50,7 +50,6 @@ fn an_owner_with_a_short_retention_period_breaks_no_promise() {
 /// Node 1 has all five events, and the chunk with the first two expires during an outage. Node 2's copies of
 /// those stay, because later events keep its chunk.
 #[test]
-#[should_panic(expected = "a copy of an expired event counts")]
 fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
     use RuleKind::{Capped, EventCount, Nested, RiskScore, ValueCount, ValueSum};
     let mut scenario = Scenario::new(0, Topology::new(&[1], &[2]));
@@ -90,4 +89,33 @@ fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
         violations.is_empty(),
         "a copy of an expired event counts: {violations:?}"
     );
+}
+
+/// Host 0 is saturated and gets all events of 60 entities. Two hosts of another port get half of them each, 7 s later.
+#[test]
+fn a_saturated_port_is_awaited_while_its_links_reconnect() {
+    use RuleKind::{Capped, EventCount, Nested, RiskScore, ValueCount, ValueSum};
+    let mut scenario = Scenario::new(0, Topology::new(&[1, 2], &[]));
+    scenario.omitted_rules = &[RiskScore, ValueCount, ValueSum, Capped, Nested];
+    scenario.queries_scores = false;
+    let fault = Fault::Saturate([0].into(), CutDirection::Outbound, 45_000);
+    scenario.add_fault(8000, 80_000, fault);
+    for entity in 0..60 {
+        let time_ms = 10_000 + 1100 * i64::from(entity);
+        for (delay_ms, node, ids) in [(0, 0, 0..8), (7000, 1, 0..4), (7000, 2, 4..8)] {
+            let events = ids.map(|id| Event {
+                rule: EventCount,
+                entity,
+                time_ms,
+                id,
+                step: 0,
+                value: 0,
+                host: Default::default(),
+            });
+            (scenario.actions).push((time_ms + delay_ms, Action::Send(node, events.collect())));
+        }
+    }
+    let mut violations = run_scenario(&scenario).violations;
+    violations.retain(|violation| violation.promise == "P1");
+    assert_eq!(violations, []);
 }

@@ -99,6 +99,7 @@ impl FanOut<'_, '_> {
             }
             (Route::Local | Route::Missing, _) => {}
         }
+        step.extend_for_overload(context);
         if deadline_ms - clock_ms <= EXTENSION_LEAD_MS && step.is_link_working(context) {
             step.extend_timeout(clock_ms);
         }

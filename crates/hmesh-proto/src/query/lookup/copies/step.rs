@@ -4,8 +4,8 @@
 //! failovers, and ends unanswered in three ways:
 //!
 //! - A failure detector gives the destination up: the membership, or the age of a site's report.
-//! - Nothing suggests that it has a copy, and its link has been silent until the task's deadline. A
-//!   side that has just been cut off must decide before any detector has noticed that.
+//! - Nothing suggests that it has a copy or is slow, and its link has been silent until the task's
+//!   deadline. A side that has just been cut off must decide before any detector has noticed that.
 //! - It has a backlog, and has answered nothing for 30 s (`unanswered`).
 
 use hmesh_api::{ConnectionId, CopyQuery, Lookup, RequestId};
@@ -24,6 +24,8 @@ pub const EXTENSION_LEAD_MS: i64 = 500;
 const FAILOVER_MS: i64 = 8000;
 /// A member that has not answered in this time is probed.
 const SLOW_MEMBER_MS: i64 = 200;
+/// The first message of a saturated peer arrives within this time of the dial.
+const FIRST_MESSAGE_TIMEOUT_MS: i64 = 4500;
 const MAX_CONNECTIONS: usize = 8;
 
 pub struct Step {
@@ -31,7 +33,7 @@ pub struct Step {
     /// The links on which the request has been sent, the latest first.
     pub connections: Vec<ConnectionId>,
     pub sent_ms: i64,
-    /// Whether an index suggests that the destination has a copy.
+    /// Whether an index suggests that the destination has a copy, or a site on its route lags.
     pub is_required: bool,
     /// When a step that is not required ends, if it has outlasted its task's deadline.
     extended_until_ms: Option<i64>,
@@ -55,6 +57,29 @@ impl Step {
 
     pub fn extend_timeout(&mut self, clock_ms: i64) {
         self.extended_until_ms = Some(clock_ms + FAILOVER_MS);
+    }
+
+    /// Extends the wait if overload in another site can explain silence. A saturated site's links fail
+    /// and reconnect repeatedly, and a new link is silent until the peer has processed its queue.
+    pub fn extend_for_overload(&mut self, context: &Context) {
+        let next_hop = (self.connections.first())
+            .and_then(|connection| context.links.get(*connection))
+            .and_then(|link| Some((link.peer.as_ref()?.site, link.opened_ms)))
+            .filter(|(site, _)| !context.is_own_site(*site));
+        if let Some((_, opened_ms)) = next_hop {
+            let until_ms = opened_ms + FIRST_MESSAGE_TIMEOUT_MS;
+            self.extended_until_ms = self.extended_until_ms.max(Some(until_ms));
+        }
+        let destination_site = match self.destination {
+            Destination::Holder(site) | Destination::Site(site) => Some(site),
+            _ => None,
+        };
+        // A vessel reports a lag with every backlog and is often cut off, which would delay all alerts by node.
+        self.is_required |= (destination_site.into_iter().chain(next_hop.unzip().0)).any(|site| {
+            !context.is_own_site(site)
+                && !context.directory.is_vessel(site)
+                && context.is_site_lagging(site)
+        });
     }
 
     /// Whether the next hop is alive. A link between sites must have delivered messages since the request
