@@ -55,3 +55,21 @@ In the simulator, over the 20 s of a fault and without the episodes that have an
 | a site's link drops to 128 kbit/s | 2.2 s | 1.3 s |
 
 The floor is the detection, about 1.5 s, plus one failover. A processor that is too slow for its load is the worst case, since its own probes wait in its queue.
+
+## The successor probes the first role holder
+
+With leaves, `tree_roots_with_slow_processors_lose_their_roles` failed: a p99 of 5,898 ms. In its seed 0, the vessel's gateway had 4 s of queued
+inputs 4.6 s into the fault. It served its timers between two messages, so it sent heartbeats and recorded almost no lag, and the answers of its
+witnesses would have waited in the same queue. The others probe one random member a second, and replaced it only after 6.4 s.
+
+Now the second node in role order also probes the first, once a second. The simulated p99 in ms, for each group of nine seeds from seed 0:
+
+| Fault | Before | With the probe | With a probe of 3 pings, not 7 |
+|---|---|---|---|
+| Slow tree roots | 6,437, 4,987, 3,005 | 3,493, 3,793, 1,492 | |
+| The mirror fails | 3,315, 2,944, 3,127, 2,895, 3,131, 3,332, 3,128, 3,564 | 3,033, 2,924, 2,741, 3,195, 2,800, 2,919, 3,016, 3,298 | |
+| The gateway fails | 3,029, 2,903, 2,679, 2,960, 2,549, 3,607, 2,916, 3,878 | 2,977, 3,663, 3,038, 3,130, 2,709, 3,222, 2,777, 2,896 | 2,977, 3,388, 2,737, 2,973, 2,687, 2,898, 2,966, 2,761 |
+
+The test's own p99 fell to 2,102 ms, and from 2,991 to 492 ms after the reaction. A second prober gained nothing (2,612 ms). The probe does not
+speed up the replacement of a killed gateway (N110). Three pings would, a little, but a busy gateway that is 360 ms late would then lose its role.
+Reporting each input's time in the queue was not built: the driver reads sockets, and has no arrival times.

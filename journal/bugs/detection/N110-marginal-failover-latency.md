@@ -9,3 +9,6 @@ The test requires a p99 of 3,300 ms over seeds 0 to 8. On 2ba10673, those and th
 and so failed it. That write was unnecessary and was removed, and the test passed again. The system is no faster for that. The promise of 5 s holds in all 72 runs.
 
 In the one trace that was read, the new mirror was still asking the vessel for copies 5 s after the failure. A witness by node then needs several satellite round trips in a row, and one stall of the link delays all of them.
+
+The same holds for `alerts_stay_timely_when_the_gateway_fails`, whose limit is 3,000 ms. With leaves, both tests failed (3,029 and 3,315 ms). They pass since the
+first role holder is probed each second, but for the gateway by chance: four of eight groups of nine seeds exceed its limit, against three before.

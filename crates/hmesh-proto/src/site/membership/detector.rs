@@ -443,6 +443,14 @@ impl Membership {
             // With nobody to probe, no round trip would ever displace an old stall.
             self.awareness.record_delay(0);
         }
+        // A node whose inputs queue up still sends heartbeats, so only a probe shows that it is late. The
+        // successor of the first role holder probes it in every interval (journal/design/slow-roles.md).
+        if let [first, successor, ..] = self.view.order[..]
+            && successor == self.credentials.identity().node
+        {
+            self.require_key(first);
+            self.start_check(first, PERIODIC_PINGS, true);
+        }
         // A member that is catching up is asked again, in case its announcement was lost.
         let mut retried = self.draw_unsettled(FANOUT, |member| {
             member.is_confirmed() && !member.status.is_ready
