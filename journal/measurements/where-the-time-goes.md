@@ -81,7 +81,7 @@ A wrong guess: that 0.16 cores a node would nearly carry the dense load. The est
 
 ## After postings, entity records and cheaper signatures
 
-200 nodes on one machine, at 10% matching ashore and 3% at sea, with the faults above. [The manual](../../docs/performance.md#against-023) has the command and the totals. Each cell is the median of three runs.
+200 nodes on one machine, at 10% matching ashore and 3% at sea, with the faults above. The [next section](#031-against-023) has the command and the totals. Each cell is the median of three runs.
 
 | stage: p50, p99, ms | 0.2.3 | 0.3.1 (9e0be72f) | limit |
 | --- | --- | --- | --- |
@@ -96,3 +96,85 @@ A wrong guess: that 0.16 cores a node would nearly carry the dense load. The est
 The engine's own cost fell to a third ([entity records](../design/entity-records.md)), but the median node's fell by only 14%. Every node still receives, checks and stores its whole site, and most of that
 is packets and wake-ups ([cost of a holder](../design/cost-of-a-holder.md)). So leaves remain the first step. The tail is unchanged, and lies before the decision. It was not traced.
 Two of the three runs of 0.2.3 waited much longer for the hypervisor's CPUs than their counterparts, which favours 0.3.1.
+
+## 0.3.1 against 0.2.3
+
+`hmesh bench all --workload production --topology 200 --match-percent 10 --vessel-match-percent 3 --duration-s 50 --attack-rate 10 --seed 23`, with `--executable` for the old release, on
+32 AMD EPYC cores with nothing else to do. Both builds lacked LTO, and ran alternately, three times each, from empty disks. No run had a missed, false or duplicate alert among 993.
+The third run of each failed its check, which allows a p99 of 5 s.
+
+| | 0.2.3 | 0.3.1 (9e0be72f) |
+| --- | --- | --- |
+| detection p50, ms (about 210 samples) | 120, 123, 141 | 125, 135, 130 |
+| detection p99, ms; the slowest involve a vessel, after the heal | **2,435, 4,900, 7,050** | **3,230, 4,874, 6,002** |
+| acknowledgement p99, ms | 46, 34, 37 | 27, 21, 28 |
+| median node, % of a core | 5.5, 4.9, 5.0 | 4.3, 3.8, 4.4 |
+| busiest node, % of a core | 41, 41, 40 | 32, 26, 31 |
+| median node, MB | 37, 37, 37 | 43, 43, 44 |
+| last late alert, s | 7.9, 5.3, 9.3 | 5.5, 7.8, 9.8 |
+
+**With 1,000 nodes on those cores, 0.3.1 is slower** ([N72](../bugs/network/N72-slower-heal-of-a-thousand-nodes.md)). The command was `hmesh bench heal --topology 1000 --duration-s 45 --seed 29`, with the reference load.
+Five runs passed their check, and the first of 0.3.1 failed it by its p99.
+
+| | 0.2.3 | 0.3.1 (e54687dd) |
+| --- | --- | --- |
+| slowest of 91 detections, ms | 600, 502, 1,063 | **6,020**, 1,453, **2,582** |
+| acknowledgement p99, ms | 29, 31, **299** | **2,591, 949, 403** |
+| median node, % of a core | 1.18, 1.16, 1.23 | 1.66, 1.77, 1.57 |
+| median node: MB; kbit/s sent | 33; 52 to 54 | 41 to 42; 98 to 100 |
+| after the heal: membership whole, s | 2.7, 2.1, 2.1 | 9.3, 8.9, 7.7 |
+| last late alert, s | 6.0, 2.9, 6.7 | 9.0, 6.7, 6.5 |
+
+## After leaves
+
+Release 0.2.3 and development builds of 0.3.2 with leaves ran alternately, three times each, on an idle machine of 32 cores, without LTO. No run had a missed, false or duplicate alert.
+A list has one value for each run, and a range covers the three. The median node of 0.3.2 is a leaf.
+
+`hmesh bench heal --topology 1000 --duration-s 45 --seed 29`:
+
+| | 0.2.3 | 0.3.2 |
+| --- | --- | --- |
+| median node, % of a core | 1.16, 1.09, 1.09 | 0.64, 0.61, 0.64 |
+| median node: MB of heap; kbit/s sent | 10.5; 51 to 54 | 4.0; 13 to 14 |
+| busiest node, % of a core | 12.6 to 14.6 | **16.6 to 18.4** |
+| acknowledgement p99, ms | 28 to 30 | 9 to 10 |
+| slowest detection, ms | 470, 563, 704 | 488, 497, 538 |
+| detection p50 ashore, ms | 92 | **114** |
+| membership whole, s | 2.9, 2.1, 1.7 | 1.2, 0.8, 1.0 |
+| last late alert, s | 3.2, 18.5, 3.2 | 1.5, 1.0, 6.5 |
+
+`hmesh bench steady` with the production load on one port of 250 nodes and three plants of 5: 10% matching, 20 s, attack rate 10, seed 31. Release 0.2.3 saturated the host, so its bytes are not comparable.
+
+| | 0.2.3 | 0.3.2 |
+| --- | --- | --- |
+| detection p99, s | 24.3, 18.0, 24.3 | 0.46, 0.39, 0.53 |
+| detection p50, ms | | 73 to 87 |
+| stages, p50, ms: decided; stored; read | | 38 to 46; 28 to 33; 4 to 6 |
+| acknowledgement p99 | 12 to 22 s | 15 to 23 ms |
+| median node, % of a core | 8.5, 8.7, 7.7 | 1.65, 1.65, 1.60 |
+| median node, MB of heap | | 7.3 |
+| busiest holder, % of a core | | 54 to 55 |
+| bytes to other sites for each observation; the goal is 60 | 89 to 151 | **199, 204, 262** |
+
+`hmesh bench all` with the production load on 200 nodes: 10% matching ashore and 3% on vessels, seed 23. The build had no previews.
+
+| | 0.2.3 | 0.3.2 |
+| --- | --- | --- |
+| detection p99, s | 6.5, 3.3, 4.0 | **4.9, 9.6, 10.4** |
+| median node, % of a core | 4.7, 5.5, 4.9 | 1.48, 1.46, 1.12 |
+| busiest node, % of a core | 35 to 38 | 23 to 32 |
+| bytes to other sites for each observation | 342 to 376 | **275 to 290** |
+| last late alert, s | 7.4, 7.5, 8.8 | 4.7, 6.5, 6.4 |
+
+The p99 is a regression, in the alerts that cross a satellite link. It was not traced. Two runs of 0.3.2 fail the check of 5 s.
+
+These were measured only on 0.3.2:
+
+| | result |
+| --- | --- |
+| a leaf in a site of 50, 1% matching | 0.75 to 0.80% of a core, 6.4 MB |
+| a leaf in a site of 1,000, 1% matching | 1.16%, 8.7 MB, in the one run of three that finished |
+| a rolling restart, on a loaded host | p99 1.4 s in one run; 22.9 s in one of three later runs |
+| a new ring owner, one run on a loaded host | 461,000 records in 23 s |
+
+The 6,000 nodes were not run again, and a leaf's disk use was not measured.
