@@ -10,18 +10,23 @@
 |  | [asking-for-copies](design/asking-for-copies.md) | a decider asks flooded nodes, and no longer guesses |
 |  | [awaiting-copies](design/awaiting-copies.md) | no timeout counts as "no copies", and a lag becomes visible |
 |  | [flood-backups](design/flood-backups.md) | many small backups, or following the whole withheld log |
+|  | [flood-filters](design/flood-filters.md) | telling a replay from a second source after a flooded node's disk is lost |
 |  | [thinning](design/thinning.md) | which events of a flood an origin may withhold |
 |  | [sources-by-host](design/sources-by-host.md) | two sources by host, and across two releases |
 |  | [partial-views](design/partial-views.md) | how 0.2 kept a copy from passing for a second source |
 |  | [counter](design/counter.md) | a score that is equal in any order of merging |
 |  | [ordered-steps](design/ordered-steps.md) | distinct events for ordered steps, within a millisecond and across two releases |
+|  | [marks](design/marks.md) | one event under two identities |
+|  | [findings](design/findings.md) | a condition that holds without two sources |
 |  | [episode-identity](design/episode-identity.md) | one id for an episode, whoever decides it |
 |  | [evidence-index](design/evidence-index.md) | reading one key's facts from logs that are ordered by origin |
 |  | [postings](design/postings.md) | one index entry for each entity, runs by day, and a rebuild that does not stop detection |
 |  | [engine-under-the-built-in-pack](design/engine-under-the-built-in-pack.md) | the engine under caps, alternatives and nesting |
 |  | [entity-records](design/entity-records.md) | one record for each entity, at a cost that does not grow with age |
-|  | [ring-and-handoff](design/ring-and-handoff.md) | owners, proofs and settlement |
-|  | [summaries](design/summaries.md) | a ring that exchanges counters, in shadow mode |
+|  | [ring-and-handoff](design/ring-and-handoff.md) | owners and proofs, and settlement until 0.3.1 |
+|  | [summaries](design/summaries.md) | the counters from which the ring decides |
+|  | [ring-switch](design/ring-switch.md) | the switch of the ring to summaries, and the removal of settlement |
+|  | [summary-limits](design/summary-limits.md) | bounds on the memory of summaries and watches |
 |  | [sides-without-holders](design/sides-without-holders.md) | leaves detect from their old evidence, without a copy of it |
 |  | [aged-fleet](design/aged-fleet.md) | a new owner of a long history |
 |  | [alert-storms](design/alert-storms.md) | a storm of one rule delays no other |
@@ -31,6 +36,7 @@
 |  | [rule-matcher](design/rule-matcher.md) | the Sigma loader and the matcher |
 |  | [careful-intruder](design/careful-intruder.md) | the built-in pack |
 |  | [selectors-and-sweeps](design/selectors-and-sweeps.md) | selecting rules by metadata, and sweeps of one port |
+|  | [evidence-of](design/evidence-of.md) | following an intruder from one alert to the next |
 |  | [default-rules](design/default-rules.md) | the pack of release 0.1 |
 |  | [backtest](design/backtest.md) | where a backtest runs |
 |  | [pack-transfer](design/pack-transfer.md) | a pack crosses an uplink once |
@@ -51,11 +57,14 @@
 |  | [assumptions-inputs-rules](design/assumptions-inputs-rules.md) | inputs and rules against their specifications |
 | Console | [console-state](design/console-state.md) | cursors, ids, tombstones and deliveries |
 |  | [outputs](design/outputs.md) | what an output may call delivered |
+|  | [one-sender](design/one-sender.md) | one sender for each message, among consoles and nodes |
+|  | [blocks](design/blocks.md) | blocking an address on every firewall |
 |  | [entity-scan](design/entity-scan.md) | lookups without an index |
 |  | [entity-lookups](design/entity-lookups.md) | asking the fleet about an entity |
 |  | [alert-store](design/alert-store.md) | the alert store and its search |
 | Replication | [tree](design/tree.md) | the tree that carries a site's logs |
 |  | [broadcast-or-owners](design/broadcast-or-owners.md) | broadcast to the site, or send to a key's owners |
+|  | [leaves](design/leaves.md) | only a site's holders store its evidence |
 |  | [replication-cost](measurements/replication-cost.md) | the cost of replicating a contribution |
 |  | [contribution-cost](measurements/contribution-cost.md) | that cost at the stress load |
 |  | [cost-of-a-holder](design/cost-of-a-holder.md) | what a holder pays outside its index, and the speed of backlogs |

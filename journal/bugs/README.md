@@ -5,14 +5,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 42 | 7 | 0 | 0 |
-| [Detection](#detection) | 67 | 11 | 9 | 14 |
+| [Detection](#detection) | 79 | 12 | 8 | 15 |
 | [Inputs](#inputs) | 126 | 13 | 1 | 0 |
-| [Network](#network) | 34 | 1 | 1 | 1 |
+| [Network](#network) | 37 | 1 | 1 | 0 |
 | [Rules](#rules) | 50 | 3 | 1 | 0 |
-| [Storage](#storage) | 71 | 3 | 0 | 0 |
+| [Storage](#storage) | 72 | 3 | 0 | 0 |
 | [Test tools](#test-tools) | 0 | 0 | 1 | 1 |
-| [Trust](#trust) | 28 | 3 | 0 | 0 |
-| all | 414 | 41 | 15 | 14 |
+| [Trust](#trust) | 28 | 3 | 0 | 1 |
+| all | 434 | 42 | 12 | 17 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -79,39 +79,34 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N13](detection/N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | fixed |
 | [N21](detection/N21-small-sides.md) | nodes on a small side of a cut list their side's alerts late | P | open |
 | [N23](detection/N23-acknowledgements-in-a-burst.md) | acknowledgements exceed 250 ms with 1,000 nodes, faults and a burst | P | open |
 | [N43](detection/N43-large-site-collapses-on-a-saturated-host.md) | a site of 1,000 nodes on one saturated host does not settle | H | open |
-| [N61](detection/N61-rebuild-delays-alerts-by-node.md) | alerts by node wait for the end of an index's rebuild | P | open |
-| [N62](detection/N62-flood-on-an-old-vessel-hides-a-second-node.md) | on a vessel with release 0.2.3, a flood hides a second node's event | L | open |
-| [N63](detection/N63-silent-member-holds-alerts-by-node.md) | a member that answers probes but no request holds alerts by node back | P | open |
-| [N64](detection/N64-lag-that-few-nodes-see.md) | a lag that few nodes of a large site see can be noticed too late | W | open |
 | [N65](detection/N65-simulated-p99-near-faults.md) | in the simulator, the p99 of alerts in a site or just after a fault can exceed 5 s | P | open |
-| [N70](detection/N70-copies-of-release-0-1-serve-further-steps.md) | copies that release 0.1 acknowledged serve further steps of an ordered rule | W | fixed |
-| [N71](detection/N71-further-event-removes-an-ordered-episode.md) | a further event of the same millisecond removes an episode of a nested ordered rule | W | fixed |
-| [N136](detection/N136-evidence-that-is-not-followed.md) | some evidence of an alert is not followed | L | open |
-| [N90](detection/N90-search-for-an-allocation-has-a-budget.md) | the search that divides a millisecond among ordered steps has a budget | W | partly fixed |
-| [S10](detection/S10-revoked-holder-answers-for-its-site.md) | a holder that has just been revoked answers for its site without the members that refuse it | W | open |
-| [S11](detection/S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | open |
-| [J15](detection/J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed |
-| [J16](detection/J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed |
-| [N121](detection/N121-metered-vessel-after-a-failure.md) | beyond a vessel's daily budget, cross-site alerts take up to 16 s after a failure | P | open |
-| [J17](detection/J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | partly fixed |
-| [N10](detection/N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed |
-| [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | partly fixed |
-| [N30](detection/N30-copy-during-replication-lag.md) | a copy is a second source while replication lags | W | partly fixed |
-| [N68](detection/N68-shadow-mode-fails-seeds.md) | shadow mode fails a few simulator seeds | P | fixed |
-| [N100](detection/N100-new-flood-log-looks-lost.md) | a flood log that has just begun looks like a lost one | W | fixed |
+| [N80](detection/N80-stuck-owner-holds-alerts-by-node.md) | an owner or a holder that answers no request holds alerts by node back | P | open |
+| [N81](detection/N81-relay-drops-toward-a-server.md) | a relay that silently drops one node's entries can hide a copy from the ring | W | open |
+| [N83](detection/N83-flapping-link-delays-an-alert-by-node.md) | a request for copies took 5.7 s while a link was flapping | P | open |
 | [N101](detection/N101-unknown-pack-clears-retroactive.md) | an old episode is not marked retroactive if a revoked operator's pack matched its events | W | open |
 | [N102](detection/N102-saturated-site-looks-cut-off.md) | a request for copies gives up on a saturated site whose link is reconnecting | W | open |
-| [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed |
+| [N110](detection/N110-marginal-failover-latency.md) | the simulated p99 after the loss of an uplink's mirror is at its test's limit | P | open |
+| [N121](detection/N121-metered-vessel-after-a-failure.md) | beyond a vessel's daily budget, cross-site alerts take up to 16 s after a failure | P | open |
+| [N136](detection/N136-evidence-that-is-not-followed.md) | some evidence of an alert is not followed | L | open |
+| [N140](detection/N140-copies-of-events-that-no-rule-recorded.md) | copies of events that their first node did not record are a second source | W | open |
+| [N151](detection/N151-verdicts-wait-on-a-thin-link.md) | a port's verdicts took 27 s to reach the console over a thin link | P | open |
+| [N152](detection/N152-further-simulator-seeds.md) | four of 250 seeds from 3000 on break a promise | W | open |
+| [J15](detection/J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed |
+| [J16](detection/J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed |
+| [J17](detection/J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | partly fixed |
+| [N10](detection/N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed |
+| [N63](detection/N63-silent-member-holds-alerts-by-node.md) | a member that answers probes but no request holds alerts by node back | P | partly fixed |
+| [N90](detection/N90-search-for-an-allocation-has-a-budget.md) | the search that divides a millisecond among ordered steps has a budget | W | partly fixed |
 | [T661](detection/T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed |
 | [U2](detection/U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | partly fixed |
 | [J6](detection/J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit |
 | [J14](detection/J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | limit |
 | [K52](detection/K52-feigned-backlog-and-signed-copies.md) | a compromised node delays decisions without bound, and hides episodes with copies | S | limit |
-| [N42](detection/N42-replay-of-a-flood-after-the-loss-of-its-disk.md) | a replay alerts after the flooded node has lost its disk | W | limit |
+| [N42](detection/N42-replay-of-a-flood-after-the-loss-of-its-disk.md) | after the loss of a flooded node's disk, a replay alerts or a second source is missed | W | limit |
+| [N62](detection/N62-flood-on-an-old-vessel-hides-a-second-node.md) | on a vessel with release 0.2.3, a flood hides a second node's event | L | limit |
 | [T70](detection/T70-withheld-deleted-before-pack.md) | a cut-off site deletes withheld events that a later pack needs | L | limit |
 | [T76](detection/T76-interrupted-backlog.md) | an interrupted backlog makes one host two sources | W | limit |
 | [T77](detection/T77-redundant-pair-race.md) | one host alerts when the collector that missed events gets the last one first | W | limit |
@@ -129,14 +124,29 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N3](detection/N3-many-floods-not-thinned.md) | 250 addresses that guess one account are not thinned at all | P | fixed |
 | [N4](detection/N4-evidence-rows.md) | a nested rule's alert lists 11 events as 32 | W | fixed |
 | [N11](detection/N11-late-alerts-after-a-long-split.md) | after a long split of a small port, late alerts miss their deadline | P | fixed |
+| [N13](detection/N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | fixed |
+| [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | fixed |
+| [N30](detection/N30-copy-during-replication-lag.md) | a copy is a second source while replication lags | W | fixed |
 | [N33](detection/N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | fixed |
 | [N40](detection/N40-slow-answer-passes-for-no-copies.md) | a slow answer passes for "no copies" | W | fixed |
 | [N41](detection/N41-missing-link-passes-for-no-copies.md) | an uplink's failover passes for "no copies" | W | fixed |
+| [N61](detection/N61-rebuild-delays-alerts-by-node.md) | alerts by node wait for the end of an index's rebuild | P | fixed |
+| [N64](detection/N64-lag-that-few-nodes-see.md) | a lag that few nodes of a large site see can be noticed too late | W | fixed |
 | [N66](detection/N66-untraced-simulator-seeds.md) | the simulator demands a verified alert although no disk has its pack | P | fixed |
+| [N68](detection/N68-shadow-mode-fails-seeds.md) | shadow mode fails a few simulator seeds | P | fixed |
+| [N70](detection/N70-copies-of-release-0-1-serve-further-steps.md) | copies that release 0.1 acknowledged serve further steps of an ordered rule | W | fixed |
+| [N71](detection/N71-further-event-removes-an-ordered-episode.md) | a further event of the same millisecond removes an episode of a nested ordered rule | W | fixed |
+| [N85](detection/N85-replay-of-a-running-flood-on-an-old-vessel.md) | a replay of a running flood on a vessel with release 0.2.3 alerts | W | fixed |
+| [N86](detection/N86-refill-after-a-revoked-site-authority.md) | a refill loses the retained entries of a revoked key, and never ends | L | fixed |
+| [N100](detection/N100-new-flood-log-looks-lost.md) | a flood log that has just begun looks like a lost one | W | fixed |
+| [N150](detection/N150-slow-owner-counts-copies-of-expired-events.md) | an owner whose clock is slow counts the copies of expired events as a second source | W | fixed |
 | [S3](detection/S3-undeclared-copies-start-thinning.md) | a declared line and its undeclared copy count as two toward a flood | W | fixed |
 | [S5](detection/S5-proven-copies-outlive-a-revocation.md) | a voided node's copies go on hiding a cross-site episode | L | fixed |
 | [S6](detection/S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | fixed |
+| [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | fixed |
 | [S8](detection/S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | fixed |
+| [S10](detection/S10-revoked-holder-answers-for-its-site.md) | a holder that has just been revoked answers for its site without the members that refuse it | W | fixed |
+| [S11](detection/S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | fixed |
 | [S12](detection/S12-late-report-ends-a-lag.md) | the first report on a new uplink ends a vessel's lag | W | fixed |
 | [S15](detection/S15-first-report-starts-no-check.md) | a site's first report to a console starts no check for a single source | P | fixed |
 | [T1](detection/T1-oversized-verdict.md) | a verdict over 96 KiB is dropped | L | fixed |
@@ -189,7 +199,6 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | id | bug | class | state |
 | --- | --- | --- | --- |
 | [T88](inputs/T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | partly fixed |
-| [T98](inputs/T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | fixed |
 | [J10](inputs/J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | limit |
 | [J11](inputs/J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | limit |
 | [T43](inputs/T43-sshd-truncation.md) | a truncated sshd line blames an address in the user name | S | limit |
@@ -242,6 +251,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T90](inputs/T90-parsed-envelopes.md) | lines that a shipper has parsed count twice or not at all | W | fixed |
 | [T91](inputs/T91-otlp-attributes.md) | OTLP drops the attributes of an ECS body | W | fixed |
 | [T92](inputs/T92-bind-update-and-numeric-host.md) | BIND's denied update is a zone transfer, and the host `2041` is a year | W | fixed |
+| [T98](inputs/T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | fixed |
 | [T150](inputs/T150-retargeted-link.md) | a symbolic link that moves twice loses the middle file | L | fixed |
 | [T152](inputs/T152-compressed-rotation-read-again.md) | a rotation that is compressed at once is read again | W | fixed |
 | [T153](inputs/T153-cisco-origin-and-uptime.md) | Cisco IOS lines with an origin id and an uptime give no evidence | W | fixed |
@@ -333,7 +343,6 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N72](network/N72-slower-heal-of-a-thousand-nodes.md) | 1,000 nodes on one host cost more, and heal more slowly, than on 0.2.3 | P | fixed |
 | [K51](network/K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed |
 | [K32](network/K32-cloned-key.md) | two processes with one key hide the attacks that span them | W | limit |
 | [J9](network/J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed |
@@ -350,6 +359,9 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N8](network/N8-replication-without-backpressure.md) | an origin acknowledges faster than its peers replicate | L | fixed |
 | [N14](network/N14-congested-mirror.md) | a congested shore site delays alerts that do not involve it | P | fixed |
 | [N22](network/N22-slow-role-holders.md) | slow role holders keep their roles | P | fixed |
+| [N72](network/N72-slower-heal-of-a-thousand-nodes.md) | 1,000 nodes on one host cost more, and heal more slowly, than on 0.2.3 | P | fixed |
+| [N141](network/N141-mirrors-forward-a-request-to-each-other.md) | two mirrors forward a request for copies to each other | P | fixed |
+| [N160](network/N160-link-closes-under-a-pending-lookup.md) | slow original lines are lost when a link on their path closes as unused | P | fixed |
 | [T3](network/T3-rate-cap-outage.md) | an outage builds up a pacer debt that blocks a capped uplink | H | fixed |
 | [T4](network/T4-incomplete-handshakes.md) | unfinished handshakes lock new peers out | S | fixed |
 | [T11](network/T11-line-fetch-blocks-uplink.md) | fetching log lines delays a vessel's alerts, and calls its nodes unreachable | W | fixed |
@@ -434,17 +446,18 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [J5](storage/J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | fixed |
 | [J4](storage/J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | limit |
 | [T250](storage/T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | limit |
 | [T551](storage/T551-emptied-vessel-serves-partial-scores.md) | an emptied vessel without an uplink serves scores that lack its earlier evidence | W | limit |
 | [J1](storage/J1-trusted-after-a-day.md) | a node trusts its own wrong clock after 24 hours | L | fixed |
+| [J5](storage/J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | fixed |
 | [K14](storage/K14-later-formats.md) | records of a later format are quarantined or skipped | L | fixed |
 | [K15](storage/K15-early-expiry.md) | a shore at its disk budget expires evidence that a cut-off vessel needs | L | fixed |
 | [K20](storage/K20-aged-handoff.md) | with 20 days of history, killing a key's three owners delays its alerts | P | fixed |
 | [K23](storage/K23-small-budget.md) | the disk budget bounds nothing, yet a node at its budget answers 503 for good | H | fixed |
 | [K36](storage/K36-foreign-data-directory.md) | a process applies the data directory of another fleet | S | fixed |
 | [N12](storage/N12-disk-sizes.md) | the documented disk sizes are 4 to 18 times too low | W | fixed |
+| [N142](storage/N142-member-refuses-what-the-gateway-accepted.md) | a refill does not end on a member that has refused what the gateway accepted | P | fixed |
 | [P4](storage/P4-acknowledged-into-damaged-chunk.md) | a node acknowledges events into a damaged chunk | L | fixed |
 | [T14](storage/T14-full-disk-expiry.md) | expiry on a full disk unlinks unsynced chunks | L | fixed |
 | [T15](storage/T15-unsynced-delivery.md) | a verdict counts as delivered once it is in the console's memory | L | fixed |
@@ -513,8 +526,8 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [J18](test-tools/J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed |
 | [N120](test-tools/N120-outage-check-exhausts-memory.md) | the outage benchmark exhausts the machine's memory after a long production run | P | open |
+| [J18](test-tools/J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed |
 
 ## Trust
 
