@@ -5,14 +5,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 42 | 7 | 0 | 0 |
-| [Detection](#detection) | 79 | 12 | 8 | 15 |
+| [Detection](#detection) | 76 | 12 | 11 | 15 |
 | [Inputs](#inputs) | 126 | 13 | 1 | 0 |
 | [Network](#network) | 37 | 1 | 1 | 0 |
 | [Rules](#rules) | 50 | 3 | 1 | 0 |
 | [Storage](#storage) | 72 | 3 | 0 | 0 |
 | [Test tools](#test-tools) | 0 | 0 | 1 | 1 |
 | [Trust](#trust) | 28 | 3 | 0 | 1 |
-| all | 434 | 42 | 12 | 17 |
+| all | 431 | 42 | 15 | 17 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -98,8 +98,11 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [J16](detection/J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed |
 | [J17](detection/J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | partly fixed |
 | [N10](detection/N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed |
+| [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | partly fixed |
 | [N63](detection/N63-silent-member-holds-alerts-by-node.md) | a member that answers probes but no request holds alerts by node back | P | partly fixed |
 | [N90](detection/N90-search-for-an-allocation-has-a-budget.md) | the search that divides a millisecond among ordered steps has a budget | W | partly fixed |
+| [N150](detection/N150-slow-owner-counts-copies-of-expired-events.md) | an owner whose clock is slow counts the copies of expired events as a second source | W | partly fixed |
+| [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed |
 | [T661](detection/T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed |
 | [U2](detection/U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | partly fixed |
 | [J6](detection/J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit |
@@ -125,7 +128,6 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N4](detection/N4-evidence-rows.md) | a nested rule's alert lists 11 events as 32 | W | fixed |
 | [N11](detection/N11-late-alerts-after-a-long-split.md) | after a long split of a small port, late alerts miss their deadline | P | fixed |
 | [N13](detection/N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | fixed |
-| [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | fixed |
 | [N30](detection/N30-copy-during-replication-lag.md) | a copy is a second source while replication lags | W | fixed |
 | [N33](detection/N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | fixed |
 | [N40](detection/N40-slow-answer-passes-for-no-copies.md) | a slow answer passes for "no copies" | W | fixed |
@@ -139,11 +141,9 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N85](detection/N85-replay-of-a-running-flood-on-an-old-vessel.md) | a replay of a running flood on a vessel with release 0.2.3 alerts | W | fixed |
 | [N86](detection/N86-refill-after-a-revoked-site-authority.md) | a refill loses the retained entries of a revoked key, and never ends | L | fixed |
 | [N100](detection/N100-new-flood-log-looks-lost.md) | a flood log that has just begun looks like a lost one | W | fixed |
-| [N150](detection/N150-slow-owner-counts-copies-of-expired-events.md) | an owner whose clock is slow counts the copies of expired events as a second source | W | fixed |
 | [S3](detection/S3-undeclared-copies-start-thinning.md) | a declared line and its undeclared copy count as two toward a flood | W | fixed |
 | [S5](detection/S5-proven-copies-outlive-a-revocation.md) | a voided node's copies go on hiding a cross-site episode | L | fixed |
 | [S6](detection/S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | fixed |
-| [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | fixed |
 | [S8](detection/S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | fixed |
 | [S10](detection/S10-revoked-holder-answers-for-its-site.md) | a holder that has just been revoked answers for its site without the members that refuse it | W | fixed |
 | [S11](detection/S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | fixed |

@@ -33,7 +33,7 @@ Releases 0.3.0 and 0.3.1 write none of these.
 
 | for | value | what 0.3 does with it |
 | --- | --- | --- |
-| further attributes of an observation | field tags from `0xFFFFFF00` up | ignores them |
+| further attributes of an observation | field tags from `0xFFFFFF00` to `0xFFFFFFFB` | ignores them |
 
 A field's tag is otherwise a hash of its name, and nothing keeps that out of the reserved range. The chance is one in 17 million for each name.
 

@@ -1,6 +1,6 @@
 # N150: an owner whose clock is slow counts the copies of expired events as a second source
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: the simulator, default seed 198 of a build shortly before a784b4a7, which numbers its features differently, with and without leaves
 - Test: `crates/hmesh-sim/tests/simulation/regressions.rs`: `an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event`
 - Cost: none in messages or storage

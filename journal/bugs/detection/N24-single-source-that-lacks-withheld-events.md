@@ -1,6 +1,6 @@
 # N24: a node that lacks only withheld events passes for the single source
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: the simulator, in 2 or 3 of 300 seeds with copied floods
 - Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`, `collectors_in_any_two_sites_are_two_sources_only_if_each_lacks_an_event`, `equal_floods_are_compared_by_one_digest_request_each_until_they_end`, `floods_are_compared_after_an_outage_of_a_collector_and_a_restart_of_all_deciders`, `the_floods_of_six_collectors_are_compared`, `the_floods_of_twenty_collectors_are_compared`, `floods_that_differ_among_many_events_of_one_millisecond_are_two_sources`
 - Rerun: none; it has no check

@@ -1,6 +1,6 @@
 # S7: some alerts with one source are not marked in time
 - Class: P
-- State: fixed
+- State: partly fixed
 - Found by: the simulator, in 3 of 2,000 seeds
 - Test: `crates/hmesh-proto/src/tests/single_source.rs`: `an_alert_is_marked_although_a_pack_has_removed_its_rule`, `an_alert_is_marked_while_its_stream_reaches_the_other_collector_first`, `an_alert_of_a_removed_rule_is_marked_if_the_absent_node_has_withheld_every_event`, `an_alert_of_a_removed_rule_is_marked_although_a_site_has_many_of_its_facts`
 - Cost: for an alert by node whose rule is removed, each check reads the logs of its window at one holder of each site
