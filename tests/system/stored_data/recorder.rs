@@ -20,6 +20,8 @@ use crate::harness::{Fleet, RECOVERY_TIMEOUT};
 
 /// A node commits its indexes once a minute.
 const INDEX_COMMIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Within this time a holder syncs its peers' entries (P4).
+const REPLICA_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Moves the chunks of a stopped node to sealed and unsealed segments, as megabytes of events would.
 pub fn flush_to_segments(mesh_directory: &Path) {
@@ -192,6 +194,8 @@ fn record_fixture() {
             fetch_replies(&fleet, "console", &alert_paths),
         ),
     ]);
+    // The replies count the entries of `PEER`, whose disk is not part of the fixture.
+    std::thread::sleep(REPLICA_SYNC_TIMEOUT);
     fleet.run_action(&format!("kill {NODE} console"));
 
     let output_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("stored_data");
