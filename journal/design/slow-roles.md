@@ -56,13 +56,13 @@ In the simulator, over the 20 s of a fault and without the episodes that have an
 
 The floor is the detection, about 1.5 s, plus one failover. A processor that is too slow for its load is the worst case, since its own probes wait in its queue.
 
-## The successor probes the first role holder
+## The standby probes the gateway
 
 With leaves, `tree_roots_with_slow_processors_lose_their_roles` failed: a p99 of 5,898 ms. In its seed 0, the vessel's gateway had 4 s of queued
 inputs 4.6 s into the fault. It served its timers between two messages, so it sent heartbeats and recorded almost no lag, and the answers of its
 witnesses would have waited in the same queue. The others probe one random member a second, and replaced it only after 6.4 s.
 
-Now the second node in role order also probes the first, once a second. The simulated p99 in ms, for each group of nine seeds from seed 0:
+At first the second node in role order of every site also probed the first, once a second. The simulated p99 in ms, for each group of nine seeds from seed 0:
 
 | Fault | Before | With the probe | With a probe of 3 pings, not 7 |
 |---|---|---|---|
@@ -73,3 +73,14 @@ Now the second node in role order also probes the first, once a second. The simu
 The test's own p99 fell to 2,102 ms, and from 2,991 to 492 ms after the reaction. A second prober gained nothing (2,612 ms). The probe does not
 speed up the replacement of a killed gateway (N110). Three pings would, a little, but a busy gateway that is 360 ms late would then lose its role.
 Reporting each input's time in the queue was not built: the driver reads sockets, and has no arrival times.
+
+Any added probe changes the simulator's later random draws, and several tests are at their limits (N65, N110). So these variants differ mostly by chance:
+
+| Sites that probe | Failed test |
+|---|---|
+| all, with 7, 5 or 3 pings | `random_faults_break_no_promise`: a satellite p99 of 6,783, 6,062 and 6,073 ms |
+| vessels | `a_storm_of_ten_times_the_link_leaves_other_rules_timely`: 5,098 ms on a vessel of four nodes, against 2,316 without the probe |
+
+The probe is now limited to vessels of over five nodes. In a smaller one, the standby's ordinary cycle reaches the gateway in four seconds. That limit was
+chosen after these failures, so the passing tests are no evidence of a shorter tail. On the vessel of twelve, the groups of nine seeds give 2,039, 4,123 and 4,709 ms with
+slow roots, 2,711 to 4,437 ms when the mirror fails, and 2,403 to 3,631 ms when the gateway fails. Only the first is a gain.

@@ -11,4 +11,4 @@ and so failed it. That write was unnecessary and was removed, and the test passe
 In the one trace that was read, the new mirror was still asking the vessel for copies 5 s after the failure. A witness by node then needs several satellite round trips in a row, and one stall of the link delays all of them.
 
 The same holds for `alerts_stay_timely_when_the_gateway_fails`, whose limit is 3,000 ms. With leaves, both tests failed (3,029 and 3,315 ms). They pass since the
-first role holder is probed each second, but for the gateway by chance: four of eight groups of nine seeds exceed its limit, against three before.
+gateway is [probed each second](../../design/slow-roles.md#the-standby-probes-the-gateway), but by chance: of eight groups of nine seeds, three exceed the gateway's limit and two the mirror's.

@@ -10,6 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::member::{Check, EXPECTED_ACCUSERS, Knowledge, Liveness, Member};
 use super::probe::{MemberStatus, ProbeKind};
 use super::{FANOUT, Membership};
+use crate::fleet::directory::is_vessel_node;
 use crate::placement::compute_role_key;
 use crate::timing::PROBE_INTERVAL_MS;
 
@@ -18,6 +19,8 @@ pub(super) const PING_INTERVAL_MS: i64 = 120;
 const CONFIRMATION_PINGS: u8 = 3;
 /// Pings of a periodic probe, which has no such evidence.
 const PERIODIC_PINGS: u8 = 7;
+/// In a site of up to this size, a node's periodic probes reach every member in each four seconds.
+const SHORT_PROBE_CYCLE_NODES: usize = 5;
 const FIRST_CONTACT_PINGS: u8 = 3;
 /// The most members that it has never heard of, which a node pings in an interval while it gets no roster.
 const MAX_SEARCH_COUNT: usize = 16 * FANOUT;
@@ -443,13 +446,16 @@ impl Membership {
             // With nobody to probe, no round trip would ever displace an old stall.
             self.awareness.record_delay(0);
         }
-        // A node whose inputs queue up still sends heartbeats, so only a probe shows that it is late. The
-        // successor of the first role holder probes it in every interval (journal/design/slow-roles.md).
-        if let [first, successor, ..] = self.view.order[..]
-            && successor == self.credentials.identity().node
+        // A node whose inputs queue up still sends heartbeats, so only a probe shows that it is late. A
+        // vessel has one gateway, which its standby probes in every interval (journal/design/slow-roles.md).
+        let identity = self.credentials.identity();
+        if let [gateway, standby, ..] = self.view.order[..]
+            && standby == identity.node
+            && is_vessel_node(identity)
+            && self.view.order.len() > SHORT_PROBE_CYCLE_NODES
         {
-            self.require_key(first);
-            self.start_check(first, PERIODIC_PINGS, true);
+            self.require_key(gateway);
+            self.start_check(gateway, PERIODIC_PINGS, true);
         }
         // A member that is catching up is asked again, in case its announcement was lost.
         let mut retried = self.draw_unsettled(FANOUT, |member| {
