@@ -66,6 +66,7 @@ fn a_block_reaches_every_site_and_an_unblock_outlasts_a_cut_and_a_wipe() {
         };
         wait_for_list(&fleet, &node, expected, RECOVERY_TIMEOUT);
     }
+    wait_for_list(&fleet, "console", "192.0.2.7\n", RECOVERY_TIMEOUT);
     let listed: Value = console.get_json("/v1/blocks").unwrap();
     assert_eq!(listed["blocks"][0]["created_by"], "operator");
 }

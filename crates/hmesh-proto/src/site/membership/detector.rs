@@ -3,14 +3,13 @@
 
 use std::net::SocketAddr;
 
-use hmesh_identity::NodeId;
+use hmesh_identity::{NodeId, Uplink};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::member::{Check, EXPECTED_ACCUSERS, Knowledge, Liveness, Member};
 use super::probe::{MemberStatus, ProbeKind};
 use super::{FANOUT, Membership};
-use crate::fleet::directory::is_vessel_node;
 use crate::placement::compute_role_key;
 use crate::timing::PROBE_INTERVAL_MS;
 
@@ -451,7 +450,7 @@ impl Membership {
         let identity = self.credentials.identity();
         if let [gateway, standby, ..] = self.view.order[..]
             && standby == identity.node
-            && is_vessel_node(identity)
+            && identity.uplink == Uplink::Satellite
             && self.view.order.len() > SHORT_PROBE_CYCLE_NODES
         {
             self.require_key(gateway);
