@@ -25,12 +25,15 @@ struct Match<'a> {
     demand: Option<Rc<Demand<'a>>>,
 }
 
-/// A match of `rule` that fails with the `others` alone. It needs some of the `shared` events of its
-/// millisecond, which other steps of an ordered rule could use.
+/// A match of `rule` that needs some of the `shared` events of its millisecond, which other steps of
+/// an ordered rule could use.
 struct Demand<'a> {
     rule: &'a Rule,
     shared: Vec<Event<'a>>,
-    others: Vec<Event<'a>>,
+    /// The other events of that millisecond.
+    unshared: Vec<Event<'a>>,
+    /// All events of the inner rule's group. Each may have a demand, so a copy would take quadratic memory.
+    group: Rc<[Event<'a>]>,
 }
 
 /// Returns what identifies `event` among those of one evaluation.
@@ -117,6 +120,7 @@ impl Evaluator {
                     for group in split_into_groups(rule, *group_field, events) {
                         let mut matching = group.clone();
                         self.retain_matching_times(rule, &mut matching);
+                        let group = Rc::from(group);
                         for (position, event) in matching.iter().enumerate() {
                             let demand = self.find_demand(rule, &group, event.time_ms, other_mask);
                             let next_ms = (matching.get(position + 1))
@@ -155,40 +159,40 @@ impl Evaluator {
         groups.map(|event| event.time_ms).collect()
     }
 
-    /// Returns the demand of the match of `rule` at `time_ms`, if it needs some of the `events` of that
-    /// time that match a detection rule in `other_mask`.
+    /// Returns the demand of the match of `rule` at `time_ms`, if it needs some of the events in `group` of
+    /// that time that match a detection rule in `other_mask`.
     fn find_demand<'a>(
         self,
         rule: &'a Rule,
-        events: &[Event<'a>],
+        group: &Rc<[Event<'a>]>,
         time_ms: i64,
         other_mask: u32,
     ) -> Option<Demand<'a>> {
-        let is_shared =
-            |event: &Event| event.time_ms == time_ms && event.matched_rules & other_mask != 0;
-        let events = &events[..events.partition_point(|event| event.time_ms <= time_ms)];
-        let mut simultaneous = (events.iter().rev()).take_while(|event| event.time_ms == time_ms);
-        if !simultaneous.any(is_shared) {
-            return None;
-        }
-        let (shared, others) = events.iter().copied().partition(is_shared);
+        let later = &group[group.partition_point(|event| event.time_ms < time_ms)..];
+        let (shared, unshared) = (later.iter().copied())
+            .take_while(|event| event.time_ms == time_ms)
+            .partition(|event| event.matched_rules & other_mask != 0);
         Some(Demand {
             rule,
             shared,
-            others,
+            unshared,
+            group: group.clone(),
         })
-        .filter(|demand| !self.meets_demand(demand, &[]))
+        .filter(|demand| !demand.shared.is_empty() && !self.meets_demand(demand, &[]))
     }
 
     /// Returns whether `demand` is met if it gets only the shared events with `addresses`.
     fn meets_demand(self, demand: &Demand, addresses: &[usize]) -> bool {
-        let (time_ms, mut events) = (demand.shared[0].time_ms, demand.others.clone());
+        let (time_ms, group) = (demand.shared[0].time_ms, &demand.group);
         let is_given = |event: &&Event| addresses.contains(&get_address(event));
-        events.extend(demand.shared.iter().filter(is_given));
-        events.last().is_some_and(|last| last.time_ms == time_ms)
-            && self
-                .evaluate_events(demand.rule, &events, time_ms..=time_ms)
+        let mut simultaneous = demand.unshared.clone();
+        simultaneous.extend(demand.shared.iter().filter(is_given));
+        !simultaneous.is_empty() && {
+            let earlier = &group[..group.partition_point(|event| event.time_ms < time_ms)];
+            let events = [earlier, &simultaneous].concat();
+            self.evaluate_events(demand.rule, &events, time_ms..=time_ms)
                 .1
+        }
     }
 
     /// Keeps one of `events` for each of their times at which they meet the condition of `rule`.

@@ -550,3 +550,24 @@ fn equal_lines_count_once_for_each_declared_host_and_at_least_once() {
         );
     }
 }
+
+/// N120: with a copy of the earlier events for each inner match, this history needs 160 GB.
+#[test]
+fn steps_that_share_a_busy_detection_rule_need_linear_memory() {
+    const EVENT_COUNT: i64 = 100_000;
+    let build_step = |threshold| Input::Nested {
+        rule: Rule {
+            timespan_ms: EVENT_COUNT,
+            ..build_rule(Kind::EventCount, threshold)
+        },
+        group_field: None,
+    };
+    let rule = Rule {
+        inputs: vec![build_step(2.0), build_step(3.0)],
+        timespan_ms: EVENT_COUNT,
+        ..build_rule(Kind::TemporalOrdered, 2.0)
+    };
+    let copies = (0..EVENT_COUNT).map(|time_ms| build_copy(0, time_ms, time_ms as u32 % 2));
+    let oracle = build_rule_oracle(rule, &Vec::from_iter(copies));
+    assert_eq!(oracle.get_score(0, &(), EVENT_COUNT - 1), 2.0);
+}
