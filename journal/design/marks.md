@@ -33,10 +33,9 @@ step of O(n log n). Every line that a parser dates in another second than its he
 
 ## The origin's matching stays
 
-Pairing by marks is exact for a summary that follows its first line in one stream. It does not replace the origin's read of its site's index in three cases:
+Until 0.3.3, only the origin handled a summary without its previous line, and one whose copies a flood withholds. So a leaf had to wait for a holder, and its timeout gave a wrong score. Readers now pair both
+([T88](../bugs/inputs/T88-repeat-summary-beside-full-copy.md#a-leaf-without-an-answer)). The origin still matches with what it has within 100 ms, for three reasons:
 
-1. The summary's previous line is in another request or connection. It then has no interval and no mark, and only the origin's search of the last 10 minutes finds its copies.
-2. A flooded node withholds the copies. No fact exists to pair, so `void_flooded_repeats` must remove the repeats' detections.
-3. Two nodes each have events that the other lacks in both forms, or three nodes are involved. Matching makes an event a copy on both nodes, and pairing removes it from one. The count is equal, but the test by node can differ.
-
-So a node without its site's index must ask a holder in the first two cases. For a summary with a mark, a timeout costs only the second and the third.
+1. Deciders of earlier releases know fewer marks.
+2. A matched repeat raises no bound, so it causes no search.
+3. Matching makes an event a copy on both nodes, and pairing removes it from one. The count is equal, but with three nodes the test by node can differ.

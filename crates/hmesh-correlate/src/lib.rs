@@ -16,6 +16,7 @@ mod engine;
 mod evaluator;
 mod evidence;
 mod extractor;
+mod floods;
 mod group;
 mod index;
 mod key_score;
@@ -33,6 +34,7 @@ mod scope;
 mod site_local_cache;
 mod sources;
 mod summary;
+mod surplus;
 mod terms;
 mod thinning;
 mod token_bucket;
@@ -62,6 +64,7 @@ pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
 pub use scope::{EpisodeEvidence, RuleVersions, Timing};
 pub use summary::*;
+pub use surplus::Surplus;
 pub use thinning::{
     Admission, FLOOD_EVENT_COUNT, MAX_UNRELEASED_BYTES, ObservationThinner, UnreleasedHandle,
 };

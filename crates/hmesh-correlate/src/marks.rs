@@ -3,7 +3,8 @@
 //! An entry's *mark* says under which other identity its event may be logged: as a full copy of a
 //! syslog summary's repeat, or under the time that its line had before a parser dated it. A mark is
 //! indexed as one more fact beside each fact of its entry. It has no leaf, so evaluators and bounds
-//! ignore it. [`find_surplus_entries`] selects one side of each pair, which readers leave out.
+//! ignore it. [`find_surplus_entries`] selects one side of each pair, which readers leave out, except
+//! for the rules that only that side matched.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,9 +12,10 @@ use std::ops::Range;
 use hmesh_event::{FormerIdentity, RepeatSummary};
 use hmesh_rules::CorrelationKind as Kind;
 
+use crate::floods::is_withheld_by_peer;
 use crate::observation::{FORMER_IDENTITY_TAG, REPEAT_MARK_TAG};
 use crate::versions::{SECOND_MS, round_down_to_second};
-use crate::{CompactBytes, Contribution, Fact, MARK_RULE, Observation, Rule, Source};
+use crate::{CompactBytes, Contribution, Fact, MARK_RULE, Observation, Rule, Source, Surplus};
 
 /// The time of a line, and its fingerprint without the masks of a host or an amount.
 pub(crate) type LineId = (i64, u32);
@@ -53,6 +55,10 @@ impl<'a> MarkFact<'a> {
             text,
             mark,
         })
+    }
+
+    fn is_unanchored_repeat(&self) -> bool {
+        matches!(&self.mark, Mark::Repeat(summary) if !summary.has_previous_line())
     }
 }
 
@@ -168,8 +174,17 @@ struct Pairing<'a> {
     surplus: BTreeSet<Source>,
     /// The entries with a former identity whose former line was found.
     resolved: BTreeSet<Source>,
-    /// Whether an event counts as much as separate events that each match one of its rules.
-    counts_rules_separately: bool,
+    /// The repeats of the summaries whose previous line is unknown.
+    unanchored_repeats: BTreeSet<Source>,
+    /// The facts of the nodes that have a flood.
+    flood_facts: Vec<&'a Fact>,
+}
+
+/// The entries of one line that parsers have dated differently.
+#[derive(Default)]
+struct DatedLine {
+    kept: BTreeSet<Source>,
+    dropped: BTreeSet<Source>,
 }
 
 impl<'a> Pairing<'a> {
@@ -189,6 +204,11 @@ impl<'a> Pairing<'a> {
             *pairing.event_counts.entry(node).or_default() +=
                 usize::from(held_events.insert((node, event)));
         }
+        let counted = || pairing.by_source.values().flatten().copied();
+        let flooded = counted().filter(|fact| fact.contribution.provenance.is_flooded());
+        let flooded_nodes = BTreeSet::from_iter(flooded.map(|fact| fact.source.node));
+        pairing.flood_facts =
+            Vec::from_iter(counted().filter(|fact| flooded_nodes.contains(&fact.source.node)));
         pairing
     }
 
@@ -210,12 +230,13 @@ impl<'a> Pairing<'a> {
     }
 
     /// Returns the entries that count the events of `summary` a second time: repeats, or as many full
-    /// copies. `own` is the fact of one repeat.
+    /// copies. `own` is the fact of one repeat, and `marked` has the entries of the unmatched ones.
     fn select_repeat_surplus(
         &self,
+        rule: Option<&Rule>,
         summary: &RepeatSummary,
-        own: &Fact,
-        line_fingerprint: u32,
+        (own, line_fingerprint): (&Fact, u32),
+        marked: &BTreeSet<Source>,
     ) -> Option<Vec<Source>> {
         let (summary_ms, own_node) = (own.contribution.time_ms, own.source.node);
         let load_line = |time_ms: i64, fingerprint| {
@@ -226,7 +247,7 @@ impl<'a> Pairing<'a> {
             |fingerprint: u32, times| self.iter_lines(fingerprint ^ matcher.amount_hash, times);
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for fingerprint in matcher.earliest_times_ms.keys() {
-            for fact in iter_lines(*fingerprint, summary.get_start_ms()?..summary_ms) {
+            for fact in iter_lines(*fingerprint, summary.get_start_ms()..summary_ms) {
                 if let Some(line) = matcher.match_copy(fact) {
                     copies.entry(line).or_default().push(fact.source);
                 }
@@ -243,23 +264,46 @@ impl<'a> Pairing<'a> {
         };
         let mut repeats = Vec::from_iter(summary.iter_fingerprints().map(list_sources));
         let repeat_count = repeats.len();
+        let pairable_count = match summary.has_previous_line() {
+            true => repeat_count,
+            // Earlier lines may be another run, unless a repeat of the summary's own second has a copy.
+            false => {
+                let is_copy = |source| !self.unanchored_repeats.contains(source);
+                let copied = (repeats.iter()).filter(|sources| sources.iter().any(is_copy));
+                match copied.count() {
+                    0 => 0,
+                    copied_count => {
+                        let own_count = repeats.iter().filter(|sources| is_own(sources)).count();
+                        own_count.saturating_sub(copied_count)
+                    }
+                }
+            }
+        };
         repeats.retain(|sources| is_own(sources));
         let surplus_count = (repeats.len() + copies.len())
             .saturating_sub(repeat_count)
-            .min(repeats.len());
+            .min(repeats.len().min(pairable_count));
         // The first repeats may be full lines of that second too, which other nodes then keep.
         let summary_nodes = BTreeSet::from_iter(repeats.last()?.iter().map(|source| source.node));
         let mut others = Vec::from_iter(copies.into_values().filter(|sources| !is_own(sources)));
-        let keeps_repeats = others.len() >= surplus_count
+        let keeps_repeats = (1..=others.len()).contains(&surplus_count)
             && self.count_held_events(others.iter().flatten()) < self.event_counts[&own_node];
         Some(match keeps_repeats {
             true => others.split_off(others.len() - surplus_count).concat(),
             false => {
                 let sources = repeats.split_off(repeats.len() - surplus_count).concat();
                 let is_summarized = |source: &Source| summary_nodes.contains(&source.node);
-                sources.into_iter().filter(is_summarized).collect()
+                let is_withheld = rule.is_some_and(|rule| self.is_withheld(rule, &own.source));
+                let withheld = marked.iter().copied().filter(|_| is_withheld);
+                (sources.into_iter().filter(is_summarized).chain(withheld)).collect()
             }
         })
+    }
+
+    /// Whether another node may have withheld the full copy of the entry `repeat`.
+    fn is_withheld(&self, rule: &Rule, repeat: &Source) -> bool {
+        let floods = || (self.flood_facts.iter().copied()).filter(|fact| self.is_counted(fact));
+        (self.by_source[repeat].iter()).all(|fact| is_withheld_by_peer(rule, fact, floods()))
     }
 
     /// Returns the entries of the event that `own` had under `former`, unless `paired` has them.
@@ -350,22 +394,16 @@ impl<'a> Pairing<'a> {
         let is_one_event = self.iter_contributions(old).any(|left| {
             (self.iter_contributions(present)).any(|right| can_be_one_event(left, right))
         });
-        let [old_nodes, present_nodes] =
-            [old, present].map(|sources| BTreeSet::from_iter(sources.iter().map(|one| one.node)));
-        // Then the two sides add up to the one event, and neither passes for a second source.
-        let is_complementary = self.counts_rules_separately
-            && old_effects.is_disjoint(&present_effects)
-            && old_nodes == present_nodes;
-        (is_one_event && !is_complementary).then_some(has_more_events)
+        is_one_event.then_some(has_more_events)
     }
 
     /// Pairs the event of `own` with the one that its line was under `former`. `paired` has the former
-    /// entries that other events have taken, and `earlier` those of a parser that read another time.
+    /// entries that other events have taken, and `line` those of a parser that read another time.
     fn pair_former_identity(
         &mut self,
         former: &FormerIdentity,
         (own_fact, line_fingerprint): (&Fact, u32),
-        earlier: &mut BTreeSet<Source>,
+        line: &mut DatedLine,
         paired: &mut BTreeSet<Source>,
     ) {
         let (own, event) = (&own_fact.contribution, own_fact.contribution.get_event_id());
@@ -380,41 +418,65 @@ impl<'a> Pairing<'a> {
             self.resolved.extend(&present);
         }
         paired.extend(&old);
-        old.extend(earlier.difference(&present));
+        old.extend(line.kept.difference(&present));
         old.retain(|source| !self.surplus.contains(source));
         let (kept, dropped) = match self.prefers_former_entries(&old, &present) {
             Some(true) => (old, present),
             Some(false) => (present, old),
             None => return,
         };
-        *earlier = kept;
+        line.kept = kept;
+        line.dropped.extend(&dropped);
         self.surplus.extend(dropped);
+    }
+
+    /// Adds the facts of the dropped entries of `line` whose rule no kept entry has to `surplus`.
+    fn add_supplements(&self, line: &DatedLine, surplus: &mut Surplus) {
+        let kept_rules = (self.iter_contributions(&line.kept)).map(|kept| kept.matched_rule);
+        // The identity under which each rule counts.
+        let mut events = BTreeMap::from_iter(kept_rules.map(|rule| (rule, None)));
+        let get_provenance = |source| self.by_source[source][0].contribution.provenance;
+        let copies = Vec::from_iter(line.kept.iter().map(|kept| (*kept, get_provenance(kept))));
+        for fact in (line.dropped.iter()).flat_map(|source| &self.by_source[source]) {
+            let (rule, event) = (
+                fact.contribution.matched_rule,
+                fact.contribution.get_event_id(),
+            );
+            if *events.entry(rule).or_insert(Some(event)) == Some(event) {
+                (surplus.supplements).insert((fact.source, rule), copies.clone());
+            }
+        }
     }
 }
 
 /// Returns the entries among `facts` that count an event a second time, according to the marks among
 /// `facts`. They may have several keys, repeat, and be in any order. `rule` is the rule of all of
 /// them, if they are to be scored.
-pub fn find_surplus_entries(rule: Option<&Rule>, facts: &[Fact]) -> BTreeSet<Source> {
-    let mut marks = Vec::from_iter(facts.iter().filter(|fact| fact.contribution.is_mark()));
+pub fn find_surplus_entries(rule: Option<&Rule>, facts: &[Fact]) -> Surplus {
+    let mut marks = Vec::from_iter(
+        (facts.iter()).filter_map(|fact| Some((fact, MarkFact::decode(&fact.contribution)?))),
+    );
     if marks.is_empty() {
-        return BTreeSet::new();
+        return Surplus::default();
     }
-    // An earlier summary's repeats can be the copies of a later one's.
-    marks.sort_by_key(|&fact| (fact.contribution.time_ms, fact.source.node, fact));
-    let mut pairing = Pairing::new(facts);
-    pairing.counts_rules_separately = rule.is_some_and(|Rule { plan, .. }| {
-        !plan.is_nested() && matches!(plan.root().kind, Kind::RiskScore | Kind::Temporal)
+    // An earlier summary's repeats can be the copies of a later one's. A summary that was sent again
+    // without its previous line is first reduced to the repeats that it had with that line.
+    marks.sort_by_key(|(fact, mark)| {
+        let order = (fact.contribution.time_ms, !mark.is_unanchored_repeat());
+        (order, fact.source.node, *fact)
     });
+    let mut pairing = Pairing::new(facts);
+    let mut summaries = BTreeMap::<_, BTreeSet<Source>>::new();
+    for (fact, mark) in &marks {
+        if let Mark::Repeat(_) = mark.mark {
+            let repeats = summaries.entry(identify_summary(fact, mark)).or_default();
+            repeats.insert(fact.source);
+            (pairing.unanchored_repeats).extend(mark.is_unanchored_repeat().then_some(fact.source));
+        }
+    }
     let (mut applied, mut paired, mut dated) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
-    for Fact {
-        contribution,
-        source,
-    } in marks
-    {
-        let Some(mark) = MarkFact::decode(contribution) else {
-            continue;
-        };
+    for (fact, mark) in &marks {
+        let (contribution, source) = (&fact.contribution, &fact.source);
         let is_own = |fact: &&&Fact| {
             let own = &fact.contribution;
             (&own.key, own.matched_rule, own.time_ms)
@@ -424,28 +486,45 @@ pub fn find_surplus_entries(rule: Option<&Rule>, facts: &[Fact]) -> BTreeSet<Sou
         let Some(&own) = own.filter(|own| pairing.is_counted(own)) else {
             continue;
         };
-        let (time_ms, provenance) = (contribution.time_ms, contribution.provenance);
+        let own = (own, mark.line_fingerprint);
         match &mark.mark {
             Mark::Repeat(summary) => {
-                let host = provenance.get_host().map(|host| host.hash);
-                if applied.insert((time_ms, Some(source.node), host, mark.text, None)) {
-                    let surplus =
-                        pairing.select_repeat_surplus(summary, own, mark.line_fingerprint);
+                if let Some(marked) = summaries.remove(&identify_summary(fact, mark)) {
+                    let surplus = pairing.select_repeat_surplus(rule, summary, own, &marked);
                     pairing.surplus.extend(surplus.into_iter().flatten());
                 }
             }
             Mark::Former(former) => {
                 // Release 0.1 has an entry for each fact, so each leaf is paired by itself.
-                let (host, leaf) = (provenance.get_host_mask(), (&contribution.key, mark.leaf));
-                if applied.insert((time_ms, None, host, mark.text, Some(leaf))) {
-                    let earlier = dated.entry((*former, host, &contribution.key)).or_default();
-                    let own = (own, mark.line_fingerprint);
-                    pairing.pair_former_identity(former, own, earlier, &mut paired);
+                let (host, key) = (contribution.provenance.get_host_mask(), &contribution.key);
+                if applied.insert((contribution.time_ms, host, mark.text, key, mark.leaf)) {
+                    let line = dated.entry((*former, host, key)).or_default();
+                    pairing.pair_former_identity(former, own, line, &mut paired);
                 }
             }
         }
     }
-    pairing.surplus
+    let mut surplus = Surplus::default();
+    // Such a rule counts an event as much as separate events that each match one of its rules.
+    if rule.is_some_and(|Rule { plan, .. }| {
+        !plan.is_nested() && matches!(plan.root().kind, Kind::RiskScore | Kind::Temporal)
+    }) {
+        (dated.values()).for_each(|line| pairing.add_supplements(line, &mut surplus));
+    }
+    surplus.entries = pairing.surplus;
+    surplus
+}
+
+/// Returns what the repeats of one summary at one node have in common.
+fn identify_summary<'a>(fact: &Fact, mark: &MarkFact<'a>) -> (i64, u64, Option<u32>, &'a str) {
+    let host = fact.contribution.provenance.get_host();
+    let host_hash = host.map(|host| host.hash);
+    (
+        fact.contribution.time_ms,
+        fact.source.node,
+        host_hash,
+        mark.text,
+    )
 }
 
 /// Returns the events of `facts` that have only surplus entries, each as named by `get_event`.

@@ -44,6 +44,7 @@ pub(crate) struct HostCopy {
 
 impl HostCopy {
     pub fn new(entry: &KeyFact) -> Option<Self> {
+        (!entry.is_supplement).then_some(())?;
         Some(Self {
             time_ms: entry.time_ms,
             fingerprint: entry.fingerprint,
@@ -219,7 +220,10 @@ impl NodeTest {
 
     #[inline]
     fn add_copies(&mut self, event: &[KeyFact]) {
-        if event.iter().any(|entry| entry.is_in_gap) {
+        if event
+            .iter()
+            .any(|entry| entry.is_in_gap || entry.is_supplement)
+        {
             return;
         }
         if let ([entry], [holder]) = (event, &mut self.nodes[..]) {

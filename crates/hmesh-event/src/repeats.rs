@@ -8,6 +8,8 @@ use crate::fingerprint::compute_fingerprint;
 
 /// Keys with one slot replace each other, and the earlier line is then unknown.
 const SLOT_COUNT: usize = 256;
+/// How far back the repeats of a summary can lie if its previous line is unknown.
+const UNKNOWN_INTERVAL_MS: i64 = 600_000;
 
 /// A direct-mapped cache, which allocates at its first use.
 #[derive(Default)]
@@ -116,9 +118,15 @@ pub struct RepeatSummary {
 }
 
 impl RepeatSummary {
-    /// The time of the previous line, if it is in the summary's stream.
-    pub fn get_start_ms(&self) -> Option<i64> {
-        Some(self.previous?.time_ms)
+    /// Whether the previous line is in the summary's stream.
+    pub fn has_previous_line(&self) -> bool {
+        self.previous.is_some()
+    }
+
+    /// The earliest time that a repeat can have.
+    pub fn get_start_ms(&self) -> i64 {
+        let default_ms = self.line.time_ms.saturating_sub(UNKNOWN_INTERVAL_MS);
+        (self.previous).map_or(default_ms, |previous| previous.time_ms)
     }
 
     /// Returns the time and fingerprint of the first line, if the host does not suffice to tell
@@ -134,7 +142,7 @@ impl RepeatSummary {
     /// The time of the earliest line that identifies the full copies.
     pub fn get_earliest_ms(&self) -> i64 {
         let required_ms = self.get_required_copy().map(|(time_ms, _)| time_ms);
-        (required_ms.or(self.get_start_ms())).unwrap_or(self.line.time_ms)
+        required_ms.unwrap_or(self.get_start_ms())
     }
 
     /// Iterates over the fingerprints that the repeats have in the summary's own second.
@@ -144,25 +152,23 @@ impl RepeatSummary {
             .map(move |number| compute_fingerprint(line.content_hash, number))
     }
 
-    /// Returns the text that a repeat's log entry carries, if the previous line is known. It has
-    /// hexadecimal numbers: the hash of the message, the first occurrence and the number of the repeats,
-    /// the milliseconds since the previous line and the occurrence that follows that, and, if
-    /// [`Self::get_required_copy`] names a line, the milliseconds since that. The format is frozen.
-    pub fn encode_mark(&self) -> Option<String> {
-        let (line, previous) = (self.line, self.previous?);
-        let required_ms = self.get_required_copy().map(|(time_ms, _)| time_ms);
-        let numbers = [
+    /// Returns the text that a repeat's log entry carries. It has hexadecimal numbers: the hash of the
+    /// message, the first occurrence and the number of the repeats. If the previous line is known, the
+    /// milliseconds since that and the occurrence after it follow, and, if [`Self::get_required_copy`]
+    /// names a line, the milliseconds since that. The format is frozen.
+    pub fn encode_mark(&self) -> String {
+        let line = self.line;
+        let mut numbers = vec![
             line.content_hash,
             line.first_occurrence.into(),
             line.repeat_count.into(),
-            line.time_ms.abs_diff(previous.time_ms),
-            (previous
-                .first_occurrence
-                .saturating_add(previous.repeat_count))
-            .into(),
         ];
-        let numbers = (numbers.into_iter()).chain(required_ms.map(|ms| line.time_ms.abs_diff(ms)));
-        Some(Vec::from_iter(numbers.map(|number| format!("{number:x}"))).join(" "))
+        if let Some(previous) = self.previous {
+            let next = (previous.first_occurrence).saturating_add(previous.repeat_count);
+            numbers.extend([line.time_ms.abs_diff(previous.time_ms), next.into()]);
+        }
+        numbers.extend((self.get_required_copy()).map(|(ms, _)| line.time_ms.abs_diff(ms)));
+        Vec::from_iter(numbers.iter().map(|number| format!("{number:x}"))).join(" ")
     }
 
     /// Reads the result of [`Self::encode_mark`] in an entry that is dated `time_ms`.
@@ -171,17 +177,7 @@ impl RepeatSummary {
             .split(' ')
             .map(|text| u64::from_str_radix(text, 16).ok());
         let numbers = numbers.collect::<Option<Vec<_>>>()?;
-        let &[
-            content_hash,
-            first,
-            count,
-            interval_ms,
-            next,
-            ref required @ ..,
-        ] = &numbers[..]
-        else {
-            return None;
-        };
+        let (&[content_hash, first, count], optional) = numbers.split_first_chunk()?;
         let go_back = |age_ms: u64| time_ms.checked_sub_unsigned(age_ms);
         let line = MatchedLine {
             content_hash,
@@ -189,19 +185,22 @@ impl RepeatSummary {
             first_occurrence: first.try_into().ok()?,
             repeat_count: (count.try_into().ok()).filter(|count| *count <= MAX_REPEAT_COUNT)?,
             is_summary: true,
-            is_host_ambiguous: !required.is_empty(),
+            is_host_ambiguous: optional.len() > 2,
             ..MatchedLine::default()
         };
-        let previous = MatchedLine {
-            content_hash,
-            time_ms: go_back(interval_ms).filter(|start_ms| *start_ms < time_ms)?,
-            first_occurrence: next.try_into().ok()?,
-            ..MatchedLine::default()
+        let previous = match *optional {
+            [interval_ms, next, ..] => Some(MatchedLine {
+                content_hash,
+                time_ms: go_back(interval_ms).filter(|start_ms| *start_ms < time_ms)?,
+                first_occurrence: next.try_into().ok()?,
+                ..MatchedLine::default()
+            }),
+            _ => None,
         };
         Some(Self {
             line,
-            previous: Some(previous),
-            first_line_ms: required.first().and_then(|age_ms| go_back(*age_ms)),
+            previous,
+            first_line_ms: optional.get(2).and_then(|age_ms| go_back(*age_ms)),
         })
     }
 

@@ -23,4 +23,4 @@ key is a lower bound anyway, and the summary's first line still counts as a sour
 | Mark them as no source | needs a bit in every fact, and there is none left |
 | Ask the flooded node before the acknowledgement | exact, but puts a peer on the path of an acknowledgement. Not built |
 
-A flooded node in another site is not seen, just as full copies in another site are not.
+Readers apply the same test to marked repeats, so it also holds for a flood in another site, or one that the summary's node did not know ([T88](T88-repeat-summary-beside-full-copy.md)).

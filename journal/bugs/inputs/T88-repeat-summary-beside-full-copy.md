@@ -1,10 +1,11 @@
 # T88: attempts count twice if only one path reduces repeated messages
 - Class: W
-- State: partly fixed
+- State: limit
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`, `a_repeat_summary_stands_for_no_other_event_that_arrives_later`, `a_repeat_summary_stands_for_no_other_event`, `a_repeat_summary_adds_nothing_to_earlier_full_copies`; `crates/hmesh-proto/src/tests/flood_summaries.rs`: `full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site`, `later_full_copies_of_a_repeat_summary_are_no_second_source`, `full_copies_add_nothing_to_the_summaries_of_a_large_witness`; `tests/system/node/identity.rs`: `later_full_copies_of_a_repeat_summary_count_once_on_the_entity_page_and_the_watchlist`
+- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`, `a_repeat_summary_stands_for_no_other_event_that_arrives_later`, `a_repeat_summary_stands_for_no_other_event`, `a_repeat_summary_adds_nothing_to_earlier_full_copies`, `full_copies_add_nothing_to_an_earlier_repeat_summary_without_its_previous_line`, `a_repeat_summary_without_marks_counts_beside_later_full_copies`; `crates/hmesh-proto/src/tests/flood_summaries.rs`: `full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site`, `later_full_copies_of_a_repeat_summary_are_no_second_source`, `full_copies_add_nothing_to_the_summaries_of_a_large_witness`, `a_repeat_summary_that_was_logged_without_the_sites_evidence_counts_once`; `tests/system/node/identity.rs`: `later_full_copies_of_a_repeat_summary_count_once_on_the_entity_page_and_the_watchlist`
 - Cost: about 40 bytes and one more indexed fact for each unmatched repeat. A witness with such a repeat costs one more read of its key, and a second search if it has a surplus
-- Remaining: copies under another host name count, and so do later copies of a summary whose previous line is in another stream. Nothing is paired by a decider of release 0.2, or for summaries that 0.3.0 or an earlier release logged
+- Remaining: the three limits below
+- Upgrade: a decider pairs only the marks that its release knows: none in 0.2, and before 0.3.3 only those with a previous line
 
 The origin still matches a summary with the copies that it has. Each repeat that it cannot match now carries a *mark*: the hash of the message, the number of repeats and the interval. [Marks are indexed](../../design/marks.md),
 and every reader pairs them with the key's other facts. A decider then searches again without the surplus. That is independent of the order, the site and the size of the key.
@@ -19,8 +20,24 @@ and every reader pairs them with the key's other facts. A decider then searches 
 The first version always dropped the repeats. Then a node that had a summary *and* other events lacked the full copies, and the two passed for two sources. It now drops the full copies instead if the summary's node has more
 of the window's events. The second version counted only up to the witness's time, where the two were equal, and chose the wrong side.
 
-The limits have two histories each. A relay renamed the host, or another host logged an equal line with the same process id and port: both count. The summary's previous line was a second ago and the equal lines before it are
-an earlier run, or it was ten minutes ago: both count, since the summary's stream does not say. `repeat_summaries = "ignore"` is exact in the first history of each.
+## A leaf without an answer
+
+Until 0.3.3 two cases depended on what the origin knew, so a leaf that got no holder's answer, or a summary that came first, counted twice. Readers now do both:
+
+- A summary whose previous line is in another stream has a mark without an interval. If another entry has one of its repeats in its own second, the others pair with the newest copies of the last 10 minutes.
+- Marked repeats give no evidence if another node has a sufficient flood of their host ([T570](T570-summary-of-withheld-events.md)), in any site and order.
+
+So the wait of 2.5 s for a holder is gone. Refusing the batch until a holder answers was rejected: plain syslog has no retry, and a cut-off leaf must acknowledge.
+
+## Limits
+
+| one history | the other, with equal entries | result |
+| --- | --- | --- |
+| a relay renamed the host | another host logged an equal line with the same process id and port | both count |
+| the previous line, which is in another stream, was ten minutes ago, and the equal lines since are the repeats | it was a second ago, and those lines are an earlier run | both count, unless a copy is in the summary's second. While copies are then missing, an earlier equal line is taken for one |
+| 0.3.0 or an earlier release logged a line at second 0 and a summary of five at second 5 | it logged that line and five equal ones at second 5 | both count: full copies at the seconds 0 to 5 make 10 events, which is right for the second history |
+
+`repeat_summaries = "ignore"` is exact in the first history of each.
 
 ## Before 0.3
 

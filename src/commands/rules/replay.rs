@@ -234,25 +234,17 @@ impl Replay {
 
 /// Removes the marks from the sorted `facts`, and the facts that count an event a second time.
 fn remove_surplus_facts(rules: &RuleSet, facts: &mut Vec<Fact>) {
-    let by_key = facts.chunk_by(|left, right| left.contribution.key == right.contribution.key);
-    let surplus = by_key.map(|facts| {
-        let key = &facts[0].contribution.key;
-        let rule = rules.get_rule(key.rule).map(|rule| &**rule);
-        (key, hmesh_correlate::find_surplus_entries(rule, facts))
-    });
-    let surplus = BTreeMap::from_iter(
-        (surplus.filter(|(_, sources)| !sources.is_empty()))
-            .map(|(key, sources)| (key.clone(), sources)),
-    );
-    facts.retain(
-        |Fact {
-             contribution,
-             source,
-         }| {
-            !contribution.is_mark()
-                && (surplus.get(&contribution.key)).is_none_or(|sources| !sources.contains(source))
-        },
-    );
+    if !facts.iter().any(|fact| fact.contribution.is_mark()) {
+        return;
+    }
+    let mut counted = Vec::with_capacity(facts.len());
+    for facts in facts.chunk_by(|left, right| left.contribution.key == right.contribution.key) {
+        let rule = rules.get_rule(facts[0].contribution.key.rule);
+        let surplus = hmesh_correlate::find_surplus_entries(rule.map(|rule| &**rule), facts);
+        let events = facts.iter().filter(|fact| !fact.contribution.is_mark());
+        counted.extend(events.flat_map(|fact| surplus.resolve_fact(fact)));
+    }
+    *facts = counted;
 }
 
 /// Splits the sorted `facts` into batches, so that the cost of an index does not grow with their number.

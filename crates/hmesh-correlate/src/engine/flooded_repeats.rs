@@ -1,15 +1,8 @@
-//! The repeats of a syslog summary whose full copies a flooded node may have withheld.
-//!
-//! No stored event gives them their identities, and with new ones they would pass for a second source.
-//! The flood meets the condition without them, so they give no evidence.
-
-use std::collections::BTreeMap;
+//! Applies [`crate::floods`] at the origin of a syslog summary.
 
 use super::Engine;
-use crate::{Contribution, Fact, Observation, ObservationOrigin};
-
-/// A flood that continues has a release within this time.
-const MAX_RELEASE_INTERVAL_MS: i64 = 660_000;
+use crate::floods::is_withheld_by_peer;
+use crate::{Fact, Observation, ObservationOrigin};
 
 impl Engine {
     /// Removes the detections of those `repeats` that are still dated `summary_ms`, if another node
@@ -29,41 +22,15 @@ impl Engine {
         };
         let mut facts = Vec::new();
         (self.store.rules).derive_facts(repeat, origin, &mut facts);
-        if !facts.is_empty()
-            && (facts.iter()).all(|fact| {
-                self.is_withheld_by_peer(&fact.contribution, origin.source.node, fetched)
+        let is_withheld = |fact: &Fact| {
+            let key = &fact.contribution.key;
+            (self.store.rules.get_rule(key.rule).cloned()).is_some_and(|rule| {
+                let window = rule.get_episode(key, summary_ms).get_time_range();
+                is_withheld_by_peer(&rule, fact, &self.load_site_facts(key, window, fetched))
             })
-        {
+        };
+        if !facts.is_empty() && facts.iter().all(is_withheld) {
             repeats.for_each(|repeat| repeat.detections.clear());
         }
-    }
-
-    /// Whether a node other than `own_node` has a sufficient flood of events like `own` at its time.
-    fn is_withheld_by_peer(&mut self, own: &Contribution, own_node: u64, fetched: &[Fact]) -> bool {
-        let Some(rule) = self.store.rules.get_rule(own.key.rule).cloned() else {
-            return false;
-        };
-        let window = rule.get_episode(&own.key, own.time_ms).get_time_range();
-        // For each node: the significance of its earlier events, and the times of its flood entries.
-        let mut floods = BTreeMap::<u64, (f64, Vec<i64>)>::new();
-        for fact in self.load_site_facts(&own.key, window, fetched) {
-            let other = &fact.contribution;
-            if fact.source.node != own_node
-                && other.matched_rule == own.matched_rule
-                && other.provenance.get_host() == own.provenance.get_host()
-            {
-                let (significance, times_ms) = floods.entry(fact.source.node).or_default();
-                if other.time_ms <= own.time_ms {
-                    *significance += rule.get_significance(other);
-                }
-                times_ms.extend(other.provenance.is_flooded().then_some(other.time_ms));
-            }
-        }
-        floods.values().any(|(significance, times_ms)| {
-            *significance >= rule.get_share_limit(own).min(1.0)
-                && times_ms.iter().any(|time_ms| *time_ms <= own.time_ms)
-                && (times_ms.iter())
-                    .any(|time_ms| *time_ms >= own.time_ms - MAX_RELEASE_INTERVAL_MS)
-        })
     }
 }

@@ -382,6 +382,7 @@ impl KeyReader<'_> {
                 let fact_use = classify(&self.build_fact(entry), has_copies);
                 used.extend((fact_use != FactUse::Ignored).then(|| KeyFact {
                     is_in_gap: fact_use == FactUse::InGap,
+                    is_supplement: fact_use == FactUse::Supplement,
                     ..entry.clone()
                 }));
             }

@@ -16,8 +16,6 @@ use crate::{Fact, Key, Observation, ObservationOrigin, VALID_TIMES_MS};
 
 /// Bounds each read for one summary of a busy key.
 const MAX_READ_FACTS: usize = 2048;
-/// How far back the repeats of a summary are sought if its previous line is unknown.
-const UNKNOWN_INTERVAL_MS: i64 = 600_000;
 
 /// Bounds the work of one [`RepeatQuery`].
 const MAX_QUERY_RANGES: usize = 32;
@@ -47,7 +45,7 @@ impl Engine {
         if let Some(key) = keys.clone().next()
             && !busy_keys.contains(key.get_hash(), time_ms)
         {
-            let start_ms = (summary.get_start_ms()).unwrap_or(time_ms - UNKNOWN_INTERVAL_MS);
+            let start_ms = summary.get_start_ms();
             let first_line = (summary.get_required_copy()).map(|(line_ms, _)| line_ms..line_ms + 1);
             let ranges = [start_ms..time_ms, time_ms..time_ms + 1].into_iter();
             (query.copy_ranges).extend(ranges.chain(first_line).map(|times| (key.clone(), times)));
@@ -134,7 +132,8 @@ impl Engine {
             is_other
         };
         self.adopt_stored_copies(summary, &is_other_host, origin, fetched, busy_keys, repeats);
-        if let Some(mark) = summary.encode_mark().filter(|_| !has_other_host.get()) {
+        if !has_other_host.get() {
+            let mark = summary.encode_mark();
             (repeats.iter_mut())
                 .filter(|repeat| repeat.time_ms == summary_ms)
                 .for_each(|repeat| repeat.add_mark(REPEAT_MARK_TAG, &mark));
@@ -174,14 +173,14 @@ impl Engine {
                 .filter(|line| !is_other_host(*line))
                 .collect()
         };
-        let (start_ms, kept_count) = match summary.get_start_ms() {
-            Some(start_ms) => (start_ms, 0),
-            None => match load_copies(own.time_ms..own.time_ms + 1).len() {
+        let kept_count = match summary.has_previous_line() {
+            true => 0,
+            false => match load_copies(own.time_ms..own.time_ms + 1).len() {
                 count if count == 0 || count >= repeats.len() => return,
-                count => (own.time_ms - UNKNOWN_INTERVAL_MS, count),
+                count => count,
             },
         };
-        let copies = load_copies(start_ms..own.time_ms);
+        let copies = load_copies(summary.get_start_ms()..own.time_ms);
         for (repeat, copy) in (repeats[kept_count..].iter_mut().rev()).zip(copies.into_iter().rev())
         {
             (repeat.time_ms, repeat.fingerprint) = copy;

@@ -1,6 +1,5 @@
 //! The exact score of one key, in slices.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
@@ -13,7 +12,7 @@ use crate::counter::Precision;
 use crate::evaluator::{Evaluator, split_by_time};
 use crate::plan::Plan;
 use crate::versions::round_down_to_second;
-use crate::{Direction, Key, Score, Source, VALID_TIMES_MS};
+use crate::{Direction, Fact, Key, Score, Source, Surplus, VALID_TIMES_MS};
 
 /// The progress of [`Engine::continue_score`].
 pub struct ScoreQuery {
@@ -27,7 +26,7 @@ pub struct ScoreQuery {
     pub max_reads_per_call: u64,
     surplus_search: Option<Box<SurplusSearch>>,
     /// The result of `surplus_search`.
-    surplus: Option<BTreeSet<Source>>,
+    surplus: Option<Surplus>,
     sweep: Option<Box<ScoreSweep>>,
 }
 
@@ -86,12 +85,14 @@ impl Engine {
         let budget = get_search_budget(plan, self.limits.search_facts);
         let read_limit = self.store.read_count + budget.min(query.max_reads_per_call);
         let page_size = self.store.page_size / 4;
+        let surplus = query.surplus.as_ref().filter(|surplus| !surplus.is_empty());
+        let mut classify = surplus.map(|surplus| |fact: &Fact, _| surplus.classify_fact(fact));
         let mut reader = KeyReader {
             store: &mut self.store,
             plan,
             key: &query.key,
             is_visible: &mut |source| is_visible(source),
-            classify: None,
+            classify: classify.as_mut().map(|classify| classify as _),
             cache: Default::default(),
         };
         let start_ms = at_ms - plan.root().timespan_ms;
@@ -141,10 +142,8 @@ impl Engine {
             };
             (query.surplus_search, query.surplus) = (None, Some(surplus));
         }
-        let surplus = query.surplus.take().unwrap_or_default();
-        let is_counted = |source: &Source| is_visible(source) && !surplus.contains(source);
-        let score = self.continue_score(query, &is_counted);
-        query.surplus = score.is_none().then_some(surplus);
+        let score = self.continue_score(query, is_visible);
+        query.surplus.take_if(|_| score.is_some());
         score
     }
 

@@ -1,13 +1,14 @@
 //! Finds the surplus entries of one key in the index, in slices. [`crate::marks`] does the pairing.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::task::Poll;
 
 use super::Engine;
 use super::reader::select_key;
 use crate::marks::find_paired_start_ms;
-use crate::{Direction, Fact, Key, Selection, Source, VALID_TIMES_MS, find_surplus_entries};
+use crate::{
+    Direction, Fact, Key, Selection, Source, Surplus, VALID_TIMES_MS, find_surplus_entries,
+};
 
 /// The progress of [`Engine::poll_surplus`]. A first pass looks for a mark. Only if there is one, a
 /// second pass loads the key's facts.
@@ -44,12 +45,12 @@ impl Engine {
         &mut self,
         search: &mut SurplusSearch,
         is_valid: &dyn Fn(&Source) -> bool,
-    ) -> Poll<BTreeSet<Source>> {
+    ) -> Poll<Surplus> {
         let store = &mut self.store;
         let read_limit = store.read_count.saturating_add(self.limits.search_facts);
         if search.paired_start_ms.is_none() && !store.may_have_marks(search.key.rule, &search.times)
         {
-            return Poll::Ready(BTreeSet::new());
+            return Poll::Ready(Surplus::default());
         }
         while !search.is_loading || !search.unread.is_empty() {
             if search.unread.is_empty() {

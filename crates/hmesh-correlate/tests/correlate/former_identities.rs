@@ -166,24 +166,58 @@ fn copies_that_matched_different_rules_are_one_event() {
     }
 }
 
+#[test]
+fn copies_with_overlapping_rules_match_all_of_them() {
+    let risk = "type: risk_score, weights: {one: 1, two: 2, three: 4}, half-life: 1h, condition: {gte: 99}";
+    let lines = [format_line(0, 7)];
+    for (correlation, expected) in [("type: temporal", 3.0), (risk, 7.0)] {
+        let packs = [
+            (&["one", "three"], None),
+            (&["two", "three"], Some(0)),
+            (&["one", "two"], Some(1)),
+        ]
+        .map(|(matched, time_index)| compile_listing_pack(correlation, matched, time_index));
+        for nodes in [&[1, 1][..], &[1, 2], &[1, 2, 3]] {
+            let copies =
+                (packs.iter().zip(nodes)).map(|(pack, node)| derive_file(pack, *node, &lines));
+            let facts = Vec::from_iter(copies.flatten());
+            let (score, source_count) = score_facts_with_rules(&packs[1], &facts);
+            let case = format!("{correlation} at nodes {nodes:?}");
+            assert_eq!((score.round(), source_count), (expected, 1), "{case}");
+        }
+    }
+}
+
 /// Bug N60.
 #[test]
-#[should_panic(expected = "the rule that only the surplus copy matched is lost")]
-fn copies_with_overlapping_rules_match_all_of_them() {
-    let lines = [format_line(0, 7)];
-    let old_pack = compile_listing_pack("type: temporal", &["one", "three"], None);
-    let new_pack = compile_listing_pack("type: temporal", &["two", "three"], Some(0));
+#[should_panic(expected = "the step that only the surplus copy matched is lost")]
+fn copies_with_different_rules_serve_either_step_of_an_ordered_rule() {
+    let compile =
+        |matched, index| compile_listing_pack("type: temporal_ordered", &[matched], index);
+    // The line of second 2 is the first step under the old pack, and the last one under the new pack.
+    let line = [format_line(2, 3)];
     let facts = [
-        derive_file(&old_pack, 1, &lines),
-        derive_file(&new_pack, 2, &lines),
-    ]
-    .concat();
-    let (score, source_count) = score_facts_with_rules(&new_pack, &facts);
-    assert_eq!(source_count, 1);
+        derive_file(&compile("one", None), 1, &line),
+        derive_file(&compile("three", Some(0)), 1, &line),
+        derive_file(&compile("two", None), 1, &[format_line(10, 10)]),
+    ];
+    let (score, _) = score_facts_with_rules(&compile("one", None), &facts.concat());
     assert!(
-        score == 3.0,
-        "the rule that only the surplus copy matched is lost"
+        score == 2.0,
+        "the step that only the surplus copy matched is lost"
     );
+}
+
+/// Release 0.3.1 logged a dated line without a mark, like an equal line that an old pack dated by its
+/// header at that time. Those are two events.
+#[test]
+fn a_dated_line_without_a_mark_counts_beside_its_undated_copy() {
+    let undated = derive_file(&compile_pack(None), 1, &[format_line(0, 7)]);
+    let mut dated = derive_file(&compile_pack(Some(0)), 2, &[format_line(0, 7)]);
+    dated.retain(|fact| !fact.contribution.is_mark());
+    let other_line = derive_file(&compile_pack(None), 2, &[format_line(0, 0)]);
+    assert_eq!(dated[0].contribution, other_line[0].contribution);
+    assert_eq!(score_facts(&[undated, dated].concat()), (2.0, 2));
 }
 
 #[test]

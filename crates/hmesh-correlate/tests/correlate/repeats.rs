@@ -233,6 +233,52 @@ fn full_copies_add_nothing_to_an_earlier_repeat_summary() {
 }
 
 #[test]
+fn full_copies_add_nothing_to_an_earlier_repeat_summary_without_its_previous_line() {
+    let full = Vec::from_iter((0..6).map(format_failure));
+    let reduced = [format_failure(0), format_summary(5, 5)];
+    let (first_line, summary) = reduced.split_at(1);
+    for streams in [
+        &[summary, &full][..],
+        &[first_line, summary, summary, &full],
+        &[summary, &full[1..], first_line],
+        &[&full[..3], &reduced, summary, &full],
+        &[summary, &full[..3], &reduced],
+        &[&full[4..], summary, &full],
+    ] {
+        for is_file in [false, true] {
+            let score = compute_paired_score(streams, is_file).score;
+            assert_eq!(score, 6.0, "{streams:?}");
+        }
+    }
+    // While copies are missing, the first line cannot be told from a repeat.
+    let score = compute_paired_score(&[summary, &full[3..], first_line], false);
+    assert_eq!(score.score, 5.0);
+    // No copy in the summary's second shows that the earlier lines are its repeats.
+    assert_eq!(
+        compute_paired_score(&[summary, &full[..5]], false).score,
+        10.0
+    );
+}
+
+/// Release 0.3.0 logged a summary without marks, like equal lines in the summary's second. Those are
+/// other events than the lines of earlier seconds.
+#[test]
+fn a_repeat_summary_without_marks_counts_beside_later_full_copies() {
+    let load_facts = |lines: &[String]| {
+        let (mut engine, key) = ingest_streams(&[lines], true, RepeatSummaries::Count);
+        engine.load_marked_facts(&key, VALID_TIMES_MS, usize::MAX)
+    };
+    let reduced = [format_failure(0), format_summary(5, 5)];
+    let equal_lines = [0, 5, 5, 5, 5, 5].map(format_failure);
+    assert_eq!(load_facts(&reduced), load_facts(&equal_lines));
+    let full = Vec::from_iter((0..6).map(format_failure));
+    assert_eq!(
+        compute_paired_score(&[&equal_lines, &full], true).score,
+        10.0
+    );
+}
+
+#[test]
 fn full_copies_add_nothing_to_the_earlier_summaries_of_a_large_key() {
     let format_connections = |lines: &[String]| {
         let ports = (10_000..11_000).map(|port: u32| port.to_string());

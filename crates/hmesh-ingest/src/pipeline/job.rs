@@ -128,7 +128,7 @@ impl Job {
                                 mesh.build_repeat_lookup(&summary, busy_keys, &extracted[0])
                             })
                         {
-                            match fetcher.fetch_facts(&ingestor.mesh, &summary, lookup) {
+                            match fetcher.fetch_facts(&ingestor.mesh, lookup) {
                                 Some(facts) => fetched = facts,
                                 None => ingestor.count_drop(DropReason::RepeatTimeout),
                             }

@@ -137,7 +137,7 @@ impl EventStream {
         while may_wait && mesh.is_resuming() {
             tokio::time::sleep(RESUMPTION_POLL_INTERVAL).await;
         }
-        (mesh.run_query(|mesh| mesh.lacks_site_evidence())).then(|| RepeatFetcher::new(may_wait))
+        (mesh.run_query(|mesh| mesh.lacks_site_evidence())).then(RepeatFetcher::default)
     }
 
     /// Returns `Ok` once all observations of `batch` are on disk. If the disk fails and the client

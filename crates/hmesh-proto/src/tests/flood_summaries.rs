@@ -64,6 +64,28 @@ fn a_repeat_summary_of_withheld_events_is_no_second_source() {
     }
 }
 
+/// The summary's node is cut off, so it has no more evidence than a leaf whose request times out.
+#[test]
+fn a_repeat_summary_that_was_logged_without_the_sites_evidence_counts_once() {
+    let key = build_key(SMALL_RULE, "target");
+    // The copies are withheld by a flood, or not.
+    for (connection_count, lines_per_stream) in [(19, 2), (19, 1), (1, 1)] {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        fleet.network.isolated = [1].into();
+        let attempts = 0..connection_count * 6;
+        let full = attempts.map(|attempt| format_line(attempt / 6, attempt % 6, false));
+        submit_lines(&mut fleet, 0, full);
+        fleet.run_for(TIMELY_MS);
+        let index = connection_count.saturating_sub(4);
+        let reduced = [format_line(index, 0, false), format_line(index, 5, true)];
+        for lines in reduced.chunks(lines_per_stream) {
+            submit_lines(&mut fleet, 1, lines.iter().cloned());
+        }
+        fleet.network.isolated.clear();
+        fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+    }
+}
+
 #[test]
 fn a_flood_voids_no_repeats_of_another_host_or_of_a_much_later_time() {
     for summary in [

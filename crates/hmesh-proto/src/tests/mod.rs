@@ -12,6 +12,7 @@ mod batches;
 mod blocks;
 mod control;
 mod copies;
+mod dated_lines;
 mod expiry;
 mod failover;
 mod feeds;

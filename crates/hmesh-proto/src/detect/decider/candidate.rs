@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use hmesh_api::RequestId;
-use hmesh_correlate::{Episode, EventId, RuleId, Source, Witness};
+use hmesh_correlate::{Episode, EventId, Fact, FactUse, RuleId, Source, Surplus, Witness};
 use hmesh_identity::SiteId;
 
 use super::audit::Audits;
@@ -89,7 +89,7 @@ pub(super) struct Attempts {
     pub unproven_sources: BTreeSet<Source>,
     pub unproven_sites: BTreeSet<SiteId>,
     /// The entries that count an event a second time.
-    pub surplus_sources: BTreeSet<Source>,
+    pub surplus: Surplus,
     /// The sites whose unproven copies are ignored, because they failed an audit.
     pub suspect_sites: BTreeSet<SiteId>,
     /// When the last attempt to prove a witness began, if it failed.
@@ -98,6 +98,12 @@ pub(super) struct Attempts {
     pub refuted_hashes: Vec<u64>,
     /// The events of which a node may have had a copy that no longer exists.
     pub presumed_copies: BTreeSet<EventId>,
+}
+
+impl Attempts {
+    fn has_failed_proof(&self, source: &Source) -> bool {
+        self.unproven_sources.contains(source) || self.unproven_sites.contains(&SiteId(source.site))
+    }
 }
 
 #[derive(Default)]
@@ -124,11 +130,18 @@ impl Candidate {
 
     /// Whether no proof of `source` has failed in this round, and it is no surplus entry.
     pub fn is_provable(&self, source: &Source) -> bool {
-        self.attempts.as_ref().is_none_or(|attempts| {
-            !attempts.unproven_sources.contains(source)
-                && !attempts.surplus_sources.contains(source)
-                && !attempts.unproven_sites.contains(&SiteId(source.site))
+        (self.attempts.as_ref()).is_none_or(|attempts| {
+            !attempts.has_failed_proof(source) && !attempts.surplus.contains(source)
         })
+    }
+
+    /// Like [`Self::is_provable`], but admits the supplements of surplus entries.
+    pub fn classify_fact(&self, fact: &Fact) -> FactUse {
+        match &self.attempts {
+            Some(attempts) if attempts.has_failed_proof(&fact.source) => FactUse::Ignored,
+            Some(attempts) => attempts.surplus.classify_fact(fact),
+            None => FactUse::Counted,
+        }
     }
 
     pub fn is_refuted(&self, witness: &Witness) -> bool {

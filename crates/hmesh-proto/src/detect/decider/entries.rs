@@ -18,7 +18,7 @@ pub(super) fn find_entry_wait_ms(
         EntryAvailability::Pending(due_ms) => Some(due_ms),
         EntryAvailability::Missing(sources) => {
             let attempts = candidate.get_attempts();
-            attempts.surplus_sources.clear();
+            attempts.surplus = Default::default();
             attempts.unproven_sources.extend(sources);
             attempts.attempted_ms = parts.context.clock_ms;
             Some(parts.context.clock_ms)

@@ -156,7 +156,7 @@ impl Proving {
     /// Excludes what could not be proven from the candidate's next witness.
     pub(super) fn record_failure(self, attempts: &mut Attempts) {
         // An entry may be surplus only because of one that is now unproven.
-        attempts.surplus_sources.clear();
+        attempts.surplus = Default::default();
         attempts.attempted_ms = self.deadline_ms - PROOF_TIMEOUT_MS;
         let sources = self.unproven.into_iter().map(|fact| fact.source);
         attempts

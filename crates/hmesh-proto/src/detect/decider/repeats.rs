@@ -49,7 +49,7 @@ pub(super) fn poll_surplus_exclusion(
     proving.surplus_search = None;
     let is_affected = (proving.witness.facts.iter()).any(|fact| surplus.contains(&fact.source));
     if is_affected {
-        (candidate.get_attempts().surplus_sources).append(&mut surplus);
+        candidate.get_attempts().surplus.append(&mut surplus);
     }
     Poll::Ready(is_affected)
 }
@@ -60,10 +60,10 @@ pub(super) fn needs_surplus_entries(
     (tier, episode): &CandidateKey,
     candidate: &Candidate,
 ) -> bool {
-    let surplus = (candidate.attempts.as_ref()).map(|attempts| &attempts.surplus_sources);
+    let surplus = (candidate.attempts.as_ref()).map(|attempts| &attempts.surplus);
     let engine = get_engine(parts.context, parts.replicas, parts.ring, *tier);
     (surplus.filter(|surplus| !surplus.is_empty()).zip(engine)).is_some_and(|(surplus, engine)| {
-        let finding = engine.find_witness(episode, &|source| !surplus.contains(source));
+        let finding = engine.find_witness(episode, &|source| !surplus.excludes(source));
         !matches!(finding, Finding::Found(_))
     })
 }

@@ -119,8 +119,9 @@ pub(super) fn start_search(
             engine.find_witness(episode, &is_usable)
         },
     );
-    let has_failed_audit =
-        (candidate.attempts.as_ref()).is_some_and(|attempts| !attempts.suspect_sites.is_empty());
+    let needs_classification = (candidate.attempts.as_ref()).is_some_and(|attempts| {
+        !attempts.suspect_sites.is_empty() || attempts.surplus.has_supplements()
+    });
     let search = match finding.unwrap_or(Finding::Absent) {
         Finding::Found(witness) => {
             let gaps = match candidate.is_refuted(&witness) {
@@ -141,7 +142,7 @@ pub(super) fn start_search(
                 ..Default::default()
             }
         }
-        finding if has_failed_audit => GapSearch {
+        finding if needs_classification => GapSearch {
             is_masked: finding == Finding::Masked,
             ..Default::default()
         },
@@ -172,14 +173,14 @@ pub(super) fn continue_search(
                 .is_some_and(|attempts| attempts.suspect_sites.contains(&SiteId(fact.source.site)));
         if !mask.is_visible(&fact.source)
             || context.logs.is_invalid_or_revoked(fact.source.into())
-            || !candidate.is_provable(&fact.source)
             || is_suspect && !audits.is_copy_proven(context, episode, fact)
         {
             FactUse::Ignored
-        } else if gaps.contains(fact) {
-            FactUse::InGap
         } else {
-            FactUse::Counted
+            match candidate.classify_fact(fact) {
+                FactUse::Counted if gaps.contains(fact) => FactUse::InGap,
+                fact_use => fact_use,
+            }
         }
     };
     let witness = match engine.poll_scoped_witness(episode, &mut search.search, &mut classify) {

@@ -119,14 +119,11 @@ fn search_witness(
     // The earlier slices of a search may have had masked facts.
     let mut may_be_masked = candidate.search.is_some();
     let mut search = candidate.search.take().unwrap_or_default();
-    let mut classify = |Fact { source, .. }: &Fact, _| {
+    let mut classify = |fact @ Fact { source, .. }: &Fact, _| {
         let is_visible = mask.is_visible(source);
         may_be_masked |= !is_visible;
-        match is_visible
-            && !context.logs.is_invalid_or_revoked((*source).into())
-            && candidate.common.is_provable(source)
-        {
-            true => FactUse::Counted,
+        match is_visible && !context.logs.is_invalid_or_revoked((*source).into()) {
+            true => candidate.common.classify_fact(fact),
             false => FactUse::Ignored,
         }
     };
