@@ -14,7 +14,7 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 
 use super::verify::read_revocations;
 
-const DEFAULT_VALIDITY_DAYS: u16 = 1826;
+pub(super) const DEFAULT_VALIDITY_DAYS: u16 = 1826;
 
 /// The subcommands of `hmesh ca`.
 #[derive(clap::Subcommand)]
@@ -264,7 +264,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     print_identities(&[identity])
 }
 
-fn print_identities(identities: &[Identity]) -> anyhow::Result<()> {
+pub(super) fn print_identities(identities: &[Identity]) -> anyhow::Result<()> {
     let mut table = tabwriter::TabWriter::new(std::io::stdout());
     writeln!(table, "SITE\tNAME\tROLE\tUPLINK\tEXPIRES\tPUBLIC KEY")?;
     for Identity {

@@ -72,40 +72,60 @@ impl Submission {
 }
 
 impl OperatorArguments {
-    /// Submits the command that `build_command` returns, then prints its summary.
-    pub fn submit_command(
+    /// Runs `command` with the operator's credentials and a client of the server.
+    pub(super) fn run_as_operator(
         self,
-        build_command: impl AsyncFnOnce(&TrustRoot, &ApiClient) -> anyhow::Result<Submission>,
+        command: impl AsyncFnOnce(&Credentials, &ApiClient) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let now_ms = jiff::Timestamp::now().as_millisecond();
         let credentials = read_credentials(&self.operator_directory)?;
         check_operator(&credentials, now_ms)
             .with_context(|| self.operator_directory.display().to_string())?;
-        self.server.run_with_client(async |client: &ApiClient| {
+        (self.server).run_with_client(async |client| command(&credentials, client).await)
+    }
+
+    /// Submits the command that `build_command` returns, then prints its summary.
+    pub fn submit_command(
+        self,
+        build_command: impl AsyncFnOnce(&TrustRoot, &ApiClient) -> anyhow::Result<Submission>,
+    ) -> anyhow::Result<()> {
+        self.run_as_operator(async |credentials, client| {
             let Submission {
                 command,
                 summary,
                 min_issue_ms,
             } = build_command(credentials.trust_root(), client).await?;
-            let now_ms = jiff::Timestamp::now().as_millisecond();
-            let issued_at_ms = min_issue_ms.map_or(now_ms, |time_ms| time_ms.max(now_ms));
-            let record = sign_control(&credentials, issued_at_ms, command);
-            ApiClient::send(
-                client
-                    .build_request(Method::POST, "/v1/control")
-                    .body(record),
-            )
-            .await?;
+            post_command(client, credentials, min_issue_ms, command).await?;
             println!("{summary}");
-            // A server that was revoked while it was cut off cannot know that no peer will accept this.
-            let has_peer = |status: &ControlStatus| status.synchronized_peer_count > 0;
-            if let Ok(Some(status)) = wait_for_status(client, has_peer).await
-                && !has_peer(&status)
-            {
-                eprintln!("warning: the command is stored here only, and spreads when a peer accepts this server");
-            }
+            warn_unless_spread(client).await;
             Ok(())
         })
+    }
+}
+
+/// Signs `command`, and returns once the server has it on disk. See [`Submission::min_issue_ms`].
+pub(super) async fn post_command(
+    client: &ApiClient,
+    operator: &Credentials,
+    min_issue_ms: Option<i64>,
+    command: ControlCommand,
+) -> anyhow::Result<()> {
+    let now_ms = jiff::Timestamp::now().as_millisecond();
+    let issued_at_ms = min_issue_ms.map_or(now_ms, |time_ms| time_ms.max(now_ms));
+    let record = sign_control(operator, issued_at_ms, command);
+    let request = client.build_request(Method::POST, "/v1/control");
+    ApiClient::send(request.body(record)).await.map(drop)
+}
+
+/// A server that was revoked while it was cut off cannot know that no peer will accept its commands.
+pub(super) async fn warn_unless_spread(client: &ApiClient) {
+    let has_peer = |status: &ControlStatus| status.synchronized_peer_count > 0;
+    if let Ok(Some(status)) = wait_for_status(client, has_peer).await
+        && !has_peer(&status)
+    {
+        eprintln!(
+            "warning: the command is stored here only, and spreads when a peer accepts this server"
+        );
     }
 }
 

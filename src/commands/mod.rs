@@ -16,6 +16,7 @@ mod load;
 mod log_file;
 mod node;
 mod parse;
+mod renew;
 mod retained_commands;
 mod rules;
 mod send;
@@ -34,6 +35,8 @@ pub enum Command {
     Join(join::Arguments),
     /// Create a private key on the host that will use it, and print its public key
     Keygen(keygen::Arguments),
+    /// Renew the certificates that expire soon, and have each node and console install its own
+    Renew(renew::Arguments),
     /// Stop counting a node as a member of its site, or a site as part of the fleet
     Retire(control::RetireArguments),
     /// Make the fleet refuse a key
@@ -78,6 +81,7 @@ impl Command {
             Self::Ca(command) => ca::run(command),
             Self::Join(arguments) => join::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Renew(arguments) => renew::run(arguments),
             Self::Retire(arguments) => control::retire_node_or_site(arguments),
             Self::Revoke(arguments) => control::revoke_key(arguments),
             Self::Block(arguments) => block::block_values(arguments),

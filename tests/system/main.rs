@@ -22,6 +22,7 @@ mod networks;
 mod node;
 mod outputs;
 mod parsers;
+mod renewal;
 mod role_failures;
 mod rule_changes;
 mod rules_commands;

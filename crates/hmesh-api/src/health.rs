@@ -38,7 +38,7 @@ pub struct Health {
     pub problem_counts: BTreeMap<String, u32>,
     /// The number of live nodes that run each release.
     pub releases: BTreeMap<String, u32>,
-    /// In the report of a whole site, the ids of the blocks and unblocks that its root has, sorted.
+    /// In the report of a whole site, the ids of the blocks, the unblocks and its own renewals that its root has, sorted.
     #[serde(skip)]
     pub block_ids: Vec<u32>,
 }

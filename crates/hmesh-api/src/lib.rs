@@ -90,6 +90,8 @@ pub enum NetworkCommand {
         /// The connection.
         connection: ConnectionId,
     },
+    /// Use this renewal of the process's certificate in later handshakes, and at the next start.
+    SetCertificate(hmesh_identity::Certificate),
     /// Send one datagram outside any connection. The mesh has authenticated it.
     Probe {
         /// The peer's address.

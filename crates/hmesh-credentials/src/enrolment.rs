@@ -248,6 +248,54 @@ impl Registry {
         self.store_certificate(&certificate, &subject.name, output_directory)
     }
 
+    /// Returns the recorded certificates that this authority has issued itself, and has not seen revoked.
+    pub fn list_own_identities(&self) -> Result<Vec<Identity>, EnrolmentError> {
+        let issuer_key =
+            (self.authority.scope()).map(|_| self.authority.private_key().public_key());
+        let mut identities = self.list_identities()?;
+        identities.retain(|identity| {
+            identity.issuer_key == issuer_key && !self.has_revoked(identity.public_key)
+        });
+        Ok(identities)
+    }
+
+    /// Whether `identity` is that of a site authority.
+    pub fn is_site_authority(&self, identity: &Identity) -> bool {
+        (self
+            .get_trust_root()
+            .inspect_certificate(&identity.certificate))
+        .is_ok_and(|(_, is_authority)| is_authority)
+    }
+
+    /// Issues one of [`Self::list_own_identities`] again, until `expires_ms`. It records nothing.
+    pub fn issue_renewal(
+        &self,
+        identity: &Identity,
+        expires_ms: i64,
+    ) -> Result<Identity, EnrolmentError> {
+        self.check_authority_unexpired()?;
+        let subject = Subject {
+            name: identity.name.clone(),
+            site_name: identity.site_name.clone(),
+            role: identity.role,
+            uplink: identity.uplink,
+        };
+        let certificate =
+            (self.authority).issue_certificate(&subject, &identity.public_key, expires_ms)?;
+        Ok(self.get_trust_root().verify_certificate(&certificate)?)
+    }
+
+    /// Replaces the record of a certificate with the result of [`Self::issue_renewal`].
+    pub fn record_renewal(&self, renewed: &Identity) -> Result<(), EnrolmentError> {
+        let site_directory = self.issued_directory.join(&renewed.site_name);
+        let file_name = format!("{}.pem", renewed.name);
+        Ok(write_certificate(
+            &site_directory,
+            &file_name,
+            &renewed.certificate,
+        )?)
+    }
+
     /// Records the revocation of `identity`, so that this authority renews nothing under its key.
     pub fn record_revocation(&self, identity: &Identity) -> Result<(), EnrolmentError> {
         write_revocation(&self.revoked_directory, identity)

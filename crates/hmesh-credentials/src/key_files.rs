@@ -182,6 +182,18 @@ pub fn write_public_files(
     write_certificate(directory, CERTIFICATE_FILE, certificate)
 }
 
+/// Replaces the certificate in `directory` if `renewed` renews it. Any other has been put there for the next start.
+pub fn store_renewed_certificate(directory: &Path, renewed: &Identity) -> Result<(), KeyFileError> {
+    let stored = read_identity(
+        &directory.join(CERTIFICATE_FILE),
+        &read_trust_root(directory)?,
+    )?;
+    match renewed.is_renewal_of(&stored) {
+        true => write_certificate(directory, CERTIFICATE_FILE, &renewed.certificate),
+        false => Ok(()),
+    }
+}
+
 /// Writes what [`read_credentials`] reads.
 pub fn write_credentials(directory: &Path, credentials: &Credentials) -> Result<(), KeyFileError> {
     write_private_key(directory, credentials.private_key())?;

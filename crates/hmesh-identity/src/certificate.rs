@@ -204,6 +204,17 @@ pub struct Identity {
     pub certificate: Certificate,
 }
 
+impl Identity {
+    /// Whether it differs from `former` only in a later expiry. Every revocation then covers both or neither.
+    pub fn is_renewal_of(&self, former: &Identity) -> bool {
+        let get_holder = |identity: &Identity| {
+            let keys = (identity.public_key, identity.issuer_key);
+            (identity.node, identity.role, identity.uplink, keys)
+        };
+        get_holder(self) == get_holder(former) && self.expires_ms > former.expires_ms
+    }
+}
+
 /// The fleet authority's own certificate, against which all others are verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrustRoot {

@@ -30,6 +30,18 @@ impl Credentials {
         })
     }
 
+    /// Returns these credentials with `certificate`, which must pass [`Identity::is_renewal_of`].
+    pub fn renew(&self, certificate: &Certificate) -> Result<Self, IdentityError> {
+        let identity = self.trust_root.verify_certificate(certificate)?;
+        if !identity.is_renewal_of(&self.identity) {
+            return Err(IdentityError::NoRenewal);
+        }
+        Ok(Self {
+            identity,
+            ..self.clone()
+        })
+    }
+
     /// The holder.
     pub fn identity(&self) -> &Identity {
         &self.identity

@@ -45,4 +45,7 @@ pub enum IdentityError {
     /// The private key does not belong to the certificate.
     #[error("private key does not match the certificate")]
     KeyMismatch,
+    /// The certificate cannot replace the present one in a running process.
+    #[error("the certificate has another holder, key or issuer, or no later expiry")]
+    NoRenewal,
 }

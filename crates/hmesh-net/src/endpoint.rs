@@ -96,6 +96,24 @@ pub struct Endpoint {
     pub(crate) link: Link,
 }
 
+fn build_quic_configs(
+    config: &NetworkConfig,
+    credentials: &Credentials,
+) -> (ClientConfig, [Arc<ServerConfig>; PathKind::ALL.len()]) {
+    let (client_tls, server_tls) = build_tls_configs(credentials, WIRE_VERSIONS)
+        .expect("verified credentials are valid for TLS");
+    let server_config = ServerConfig::with_crypto(Arc::new(server_tls));
+    let server_configs = PathKind::ALL.map(|kind| {
+        let mut server_config = server_config.clone();
+        server_config.transport = Arc::new(build_transport_config(
+            kind,
+            config.satellite_congestion_control,
+        ));
+        Arc::new(server_config)
+    });
+    (ClientConfig::new(Arc::new(client_tls)), server_configs)
+}
+
 impl Endpoint {
     /// Creates the endpoint of the address `config.listen`. `seed` must be random outside tests.
     pub fn new(
@@ -104,17 +122,7 @@ impl Endpoint {
         credentials: &Credentials,
         seed: [u8; 32],
     ) -> Result<Self, TransportError> {
-        let (client_tls, server_tls) = build_tls_configs(credentials, WIRE_VERSIONS)
-            .expect("verified credentials are valid for TLS");
-        let server_config = ServerConfig::with_crypto(Arc::new(server_tls));
-        let server_configs = PathKind::ALL.map(|kind| {
-            let mut server_config = server_config.clone();
-            server_config.transport = Arc::new(build_transport_config(
-                kind,
-                config.satellite_congestion_control,
-            ));
-            Arc::new(server_config)
-        });
+        let (client_config, server_configs) = build_quic_configs(config, credentials);
         Ok(Self {
             config: config.clone(),
             credentials: credentials.clone(),
@@ -125,7 +133,7 @@ impl Endpoint {
                 true,
                 Some(seed),
             ),
-            client_config: ClientConfig::new(Arc::new(client_tls)),
+            client_config,
             server_configs,
             connections: BTreeMap::new(),
             handles: BTreeMap::new(),
@@ -192,6 +200,14 @@ impl Endpoint {
                 }
                 self.events
                     .retain(|event| event.get_connection() != Some(connection));
+            }
+            NetworkCommand::SetCertificate(certificate) => {
+                if let Ok(credentials) = self.credentials.renew(&certificate) {
+                    (self.client_config, self.server_configs) =
+                        build_quic_configs(&self.config, &credentials);
+                    (self.quic).set_server_config(Some(self.server_configs[0].clone()));
+                    self.credentials = credentials;
+                }
             }
             NetworkCommand::Probe {
                 address,

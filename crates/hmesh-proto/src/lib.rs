@@ -75,8 +75,8 @@ pub use address::Address;
 pub use config::*;
 pub use control::{
     BlockList, BlockRecord, BlockSnapshot, BlockTable, ControlCommand, ControlError, ControlStatus,
-    SignedPack, Unblocks, canonicalize_block_field, canonicalize_block_value, import_pack,
-    import_revocations, parse_network, sign_control,
+    Renewal, Retirements, SignedPack, Unblocks, canonicalize_block_field, canonicalize_block_value,
+    import_pack, import_revocations, parse_network, sign_control,
 };
 pub use hmesh_api::*;
 pub use hmesh_log::encoding;

@@ -65,6 +65,7 @@ struct SharedDriver {
     state: Mutex<DriverState>,
     clock: Clock,
     has_outputs: Notify,
+    has_renewal: Notify,
     announcements: broadcast::Sender<(NodeId, Vec<u8>)>,
     messages: mpsc::UnboundedSender<DriverMessage>,
 }
@@ -129,6 +130,7 @@ impl MeshHandle {
             state: Mutex::new(state),
             clock,
             has_outputs: Notify::new(),
+            has_renewal: Notify::new(),
             announcements: broadcast::Sender::new(MAX_QUEUED_ANNOUNCEMENTS),
             messages,
         }))
@@ -231,6 +233,15 @@ impl MeshHandle {
         command: hmesh_proto::ControlCommand,
     ) -> Result<Acknowledgement, ControlError> {
         self.track_submission(|mesh, now| mesh.submit_own_command(now, command))
+    }
+
+    pub(crate) fn install_certificate(&self, certificate: &hmesh_identity::Certificate) -> bool {
+        self.apply_input(|state, now| state.mesh.install_certificate(now, certificate))
+    }
+
+    /// Returns once the mesh has installed a certificate since the last call.
+    pub(crate) async fn wait_for_renewal(&self) {
+        self.0.has_renewal.notified().await
     }
 
     pub(crate) async fn get_transport_metrics(&self) -> Option<TransportMetrics> {
@@ -485,7 +496,12 @@ impl Driver {
 
     fn execute_output(&mut self, state: &mut DriverState, output: Output) {
         match output {
-            Output::Network(command) => self.transport.execute(command),
+            Output::Network(command) => {
+                if matches!(command, hmesh_proto::NetworkCommand::SetCertificate(_)) {
+                    self.handle.0.has_renewal.notify_one();
+                }
+                self.transport.execute(command)
+            }
             Output::Acknowledged { submission, result } => {
                 if let Some(waiter) = state.submissions.remove(&submission) {
                     _ = waiter.send(result);

@@ -1,4 +1,4 @@
-//! What SIGHUP reloads: the tokens, and the TLS files of the listeners.
+//! What SIGHUP reloads: the mesh certificate, the tokens, and the TLS files of the listeners.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::Deserialize;
 
+use crate::certificate_file::reload_certificate;
 use crate::config::{HttpConfig, TlsConfig, read_toml, resolve_paths};
+use crate::driver::MeshHandle;
 use crate::http::Tokens;
 use crate::tls::ServerTls;
 
@@ -38,6 +40,8 @@ pub struct Reloader {
     pub config_path: PathBuf,
     pub check_config: fn(&Path) -> anyhow::Result<()>,
     pub data_directory: PathBuf,
+    pub credentials_directory: PathBuf,
+    pub mesh: MeshHandle,
     pub tokens: Tokens,
     /// The TLS listeners, each with its `listen` setting.
     pub listeners: Vec<(SocketAddr, ServerTls)>,
@@ -53,6 +57,7 @@ impl Reloader {
             Ok(sections) => (self.listeners.iter())
                 .map(|(address, tls)| self.reload_listener(&sections, *address, tls))
                 .chain([self.tokens.reload(&sections.http, &self.data_directory)])
+                .chain([reload_certificate(&self.mesh, &self.credentials_directory)])
                 .filter_map(Result::err)
                 .collect(),
         };

@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
 
+use crate::certificate_file::store_renewals;
 use crate::config::HttpConfig;
 use crate::data_directory::{check_recorded_fleet, record_fleet};
 use crate::driver::{Clock, Driver, DriverMessage, MeshHandle};
@@ -105,14 +106,6 @@ impl Service {
             check_recorded_fleet(&config.data_directory, credentials.trust_root())
                 .with_context(describe_directory)?;
         let server = Server::bind(&config.http, &config.data_directory)?;
-        let http_tls = server.listener.tls.clone();
-        let reloader = Reloader {
-            config_path: config.config_path,
-            check_config: config.check_config,
-            data_directory: config.data_directory.clone(),
-            tokens: server.tokens.clone(),
-            listeners: Vec::from_iter(http_tls.map(|tls| (config.http.listen, tls))),
-        };
         let transport = Transport::bind(&config.network, &credentials)?;
         let mesh_address = transport.local_address();
 
@@ -162,6 +155,18 @@ impl Service {
         if has_host_names {
             tokio::spawn(resolve_names(mesh.clone()));
         }
+        let credentials_directory = config.credentials_directory;
+        tokio::spawn(store_renewals(mesh.clone(), credentials_directory.clone()));
+        let http_tls = server.listener.tls.clone();
+        let reloader = Reloader {
+            config_path: config.config_path,
+            check_config: config.check_config,
+            data_directory: config.data_directory.clone(),
+            credentials_directory,
+            mesh: mesh.clone(),
+            tokens: server.tokens.clone(),
+            listeners: Vec::from_iter(http_tls.map(|tls| (config.http.listen, tls))),
+        };
         let alert_router = hmesh_alerts::build_router(alerts.clone(), Arc::new(mesh.clone()));
         let driver = Driver {
             alert_router: alert_router.clone(),
@@ -193,9 +198,11 @@ impl Service {
             metrics_sources: Vec::new(),
             signals,
         };
-        service.add_metrics(move |writer| write_identity_metrics(writer, &identity));
         let mesh = service.mesh.clone();
-        service.add_metrics(move |writer| write_own_problems(writer, &mesh));
+        service.add_metrics(move |writer| {
+            write_identity_metrics(writer, &mesh.run_query(|mesh| mesh.get_identity()));
+            write_own_problems(writer, &mesh)
+        });
         service.add_metrics(|writer| {
             writer.add_drops("process", "log_queue_full", count_dropped_log_lines());
             writer.add_drops("process", "connection_limit", count_refused_connections());

@@ -121,6 +121,8 @@ pub struct History {
     pub final_alert_indexes: BTreeMap<HostIndex, Vec<usize>>,
     /// For each healthy host, the indexes in `commands` of the blocks that are in force at the end.
     pub final_block_indexes: BTreeMap<HostIndex, BTreeSet<usize>>,
+    /// The certificate of each healthy host at the end, with whether it has its first key.
+    pub final_identities: BTreeMap<HostIndex, (hmesh_identity::Identity, bool)>,
     pub revocations: Vec<RevokedHost>,
     /// When each retired node was switched off.
     pub retirements: BTreeMap<HostIndex, i64>,

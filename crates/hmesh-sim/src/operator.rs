@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use hmesh_identity::{
-    Authority, Credentials, Identity, NEVER_EXPIRES_MS, NodeId, PrivateKey, Role, Uplink,
+    Authority, Credentials, Identity, NEVER_EXPIRES_MS, NodeId, PrivateKey, Role, Subject, Uplink,
 };
-use hmesh_proto::{BlockList, ControlCommand, Mesh, sign_control};
+use hmesh_proto::{BlockList, ControlCommand, Mesh, Renewal, sign_control};
 use rand::Rng;
 
 use crate::history::{CommandRecord, Publication, RevokedHost};
@@ -43,6 +43,14 @@ pub enum Command {
         duration_ms: Option<i64>,
         /// The value of `--site`.
         site: Option<usize>,
+    },
+    /// `hmesh renew` with the fleet's authority, for the first keys of one site. It skips no revoked key, like
+    /// a command at a server that lacks the revocation.
+    Renew {
+        /// The site, which may be the console's.
+        site: usize,
+        /// The new expiry, in whole seconds.
+        expires_ms: i64,
     },
     /// Switches a node off for good, and runs `hmesh retire`.
     RetireNode(HostIndex),
@@ -230,6 +238,26 @@ impl World<'_> {
                     },
                     None => ControlCommand::Unblock(list),
                 }
+            }
+            Command::Renew { site, expires_ms } => {
+                let renew_host = |host: HostIndex| {
+                    let identity = &self.office.identities[host];
+                    let subject = Subject {
+                        name: identity.name.clone(),
+                        site_name: identity.site_name.clone(),
+                        role: identity.role,
+                        uplink: identity.uplink,
+                    };
+                    let certificate = (self.office.authority)
+                        .issue_certificate(&subject, &identity.public_key, expires_ms)
+                        .expect("the subject has been enrolled");
+                    (subject.name, certificate)
+                };
+                ControlCommand::Renew(Renewal {
+                    site_name: topology.format_site_name(site),
+                    expires_ms,
+                    certificates: topology.get_site_hosts(site).map(renew_host).collect(),
+                })
             }
             Command::RetireNode(node) => {
                 removed_hosts = node..node + 1;

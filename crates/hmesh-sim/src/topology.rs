@@ -36,6 +36,8 @@ pub struct Topology {
     pub archive_count: usize,
     /// The sites whose `uplink_daily_budget_mib` is 0.
     pub metered_vessels: BTreeSet<usize>,
+    /// The expiry of the hosts' certificates before any renewal.
+    pub certificate_expiry_ms: i64,
 }
 
 impl Topology {
@@ -58,6 +60,7 @@ impl Topology {
             summary_memory_mib: MeshConfig::default().summary_memory_mib,
             archive_count: MeshConfig::default().archive_count,
             metered_vessels: BTreeSet::new(),
+            certificate_expiry_ms: NEVER_EXPIRES_MS,
         }
     }
 
@@ -181,7 +184,7 @@ impl Topology {
             role,
             self.get_uplink(host),
             key_seed,
-            NEVER_EXPIRES_MS,
+            self.certificate_expiry_ms,
         )
     }
 

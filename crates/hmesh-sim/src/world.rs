@@ -139,6 +139,13 @@ impl<'a> World<'a> {
             })
             .collect();
         self.record_final_blocks();
+        self.history.final_identities = (self.hosts.iter().enumerate())
+            .filter(|(_, host)| host.is_healthy())
+            .map(|(index, host)| {
+                let identity = host.credentials.identity().clone();
+                (index, (identity, host.key_index == 0))
+            })
+            .collect();
         // A leaf answers from a holder's store.
         let has_own_store =
             |host: &Host| (host.process.iter()).all(|process| process.mesh.lists_verdicts());
@@ -357,6 +364,7 @@ impl<'a> World<'a> {
         let Host {
             process: Some(process),
             alert_indexes,
+            credentials,
             ..
         } = &mut self.hosts[index]
         else {
@@ -443,6 +451,10 @@ impl<'a> World<'a> {
                 }
             }
             match output {
+                Output::Network(hmesh_proto::NetworkCommand::SetCertificate(certificate)) => {
+                    *credentials = (credentials.renew(&certificate))
+                        .expect("a process installs only a renewal of its certificate")
+                }
                 Output::Network(command) => self.network.execute_command(index, command),
                 Output::Acknowledged { submission, result } => {
                     let request = process.submissions.remove(&submission);

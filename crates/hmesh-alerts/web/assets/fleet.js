@@ -178,6 +178,8 @@ function describeProblem({ kind, subject, value }) {
     {
       node_down: "The collector is down.",
       certificate_expired: "The certificate has expired, so no peer accepts the collector.",
+      certificate_unsaved: "The renewed certificate is in use, but its file cannot be written.",
+      renewal_pending: "The collector has not yet installed its renewed certificate.",
       key_revoked: "The key is revoked, so no peer accepts the collector.",
       cloned_key: `Two processes use this key, at ${name}. They count as one source. Enrol one anew.`,
       clock_wrong: `The clock is ${duration} ${value > 0 ? "ahead of" : "behind"} those of its peers.`,

@@ -248,16 +248,6 @@ impl Context {
         self.close_link(connection, true);
     }
 
-    /// The handshake checks a peer's certificate only once, and a connection may last for months.
-    pub fn reject_expired_peers(&mut self) {
-        for connection in self
-            .links
-            .find_links(|_, peer| peer.expires_ms < self.unix_ms && peer.node != self.identity.node)
-        {
-            self.reject_link(connection, "peer_expired");
-        }
-    }
-
     pub fn close_link(&mut self, connection: ConnectionId, has_failed: bool) {
         self.links
             .commands

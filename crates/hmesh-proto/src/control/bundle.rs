@@ -47,6 +47,11 @@ impl BundleContents {
         let (common, mut logs): (Vec<_>, Vec<_>) = (context.logs.held.iter_site(FLEET_SCOPE))
             .map(|(log, _)| log)
             .partition(|&log| held.contains(Position { log, sequence: 0 }));
+        // A standby's gateway fetches the renewals too, which are as large as a pack.
+        logs.retain(|log| {
+            let command = records.get(log).map(|record| &record.command);
+            !(omits_packs && matches!(command, Some(ControlCommand::Renew(_))))
+        });
         logs.retain(|&log| {
             get_pack_time(&log).is_none()
                 || !(omits_packs

@@ -13,12 +13,13 @@ mod packs;
 mod precedence;
 mod record;
 mod rejection;
+mod renewal;
 mod revocation;
 mod site_clocks;
 mod status;
 mod transfer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_api::{ConnectionId, SubmissionId};
@@ -37,9 +38,10 @@ use self::packs::{Packs, RulePacks, list_missed_packs, load_rule_packs};
 pub(crate) use self::record::sign_entry;
 pub use self::record::{ControlCommand, ControlError, sign_control};
 pub(crate) use self::record::{ControlEntry, decode_record};
+pub use self::renewal::{Renewal, install_certificate};
 use self::revocation::{iter_valid_records, update_revocations};
 use self::site_clocks::SiteClocks;
-pub use self::status::ControlStatus;
+pub use self::status::{ControlStatus, Retirements};
 use self::transfer::Transfers;
 use crate::context::{Context, Signal};
 use crate::encoding::compute_hash;
@@ -283,6 +285,9 @@ impl Control {
         if let ControlCommand::Block { list, .. } | ControlCommand::Unblock(list) = &mut command {
             *list = BlockList::default();
         }
+        if let ControlCommand::Renew(renewal) = &mut command {
+            renewal.release_foreign_certificates(&context.identity);
+        }
         self.records.insert(
             log,
             HeldRecord {
@@ -310,15 +315,12 @@ impl Control {
     fn apply_records(&mut self, context: &mut Context) {
         let new_logs = std::mem::take(&mut self.new_logs);
         self.apply_revocations(context, &new_logs);
-        let (mut nodes, mut sites, mut packs) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        for (log, record) in iter_valid_records(&self.records, &context.logs.trust) {
-            match record.command {
-                ControlCommand::PublishRules(_) => packs.insert((record.issued_at_ms, log)),
-                ControlCommand::Retire { node } => nodes.insert(node),
-                ControlCommand::RetireSite { site } => sites.insert(site),
-                _ => continue,
-            };
-        }
+        self.install_own_renewal(context);
+        let mut packs: Packs = iter_valid_records(&self.records, &context.logs.trust)
+            .filter(|(_, record)| matches!(record.command, ControlCommand::PublishRules(_)))
+            .map(|(log, record)| (record.issued_at_ms, log))
+            .collect();
+        let Retirements { nodes, sites } = self.list_retirements(context);
         context.membership.set_retired(nodes);
         context.directory.set_retired(sites);
         self.apply_latest_pack(context, &mut packs);

@@ -4,7 +4,7 @@ use hmesh_correlate::RuleSource;
 use hmesh_identity::{Certificate, Credentials, NodeId, PublicKey, Role, SiteId};
 use serde::{Deserialize, Serialize};
 
-use super::BlockList;
+use super::{BlockList, Renewal};
 use crate::encoding::{compute_hash, decode, decode_versioned, encode, encode_versioned};
 use crate::log::{
     ChunkId, Entries, FLEET_SCOPE, Head, LogId, LogStore, MAX_CONTROL_BYTES, Piece, Position,
@@ -72,6 +72,8 @@ pub enum ControlCommand {
     },
     /// Ends the blocks of some values that were issued no later. A console may sign it too.
     Unblock(BlockList),
+    /// Gives nodes and consoles certificates with a later expiry.
+    Renew(Renewal),
 }
 
 impl ControlCommand {

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_identity::Role;
+use hmesh_identity::{NodeId, Role, SiteId};
 use serde::{Deserialize, Serialize};
 
-use super::Control;
+use super::revocation::iter_valid_records;
+use super::{Control, ControlCommand};
 use crate::context::Context;
 
 /// What an operator's command needs to know of its server.
@@ -23,6 +24,18 @@ pub struct ControlStatus {
     /// The lowest issue time that follows every block and unblock that the server has.
     #[serde(default)]
     pub min_block_issue_ms: Option<i64>,
+    /// `None` from a release without renewals.
+    #[serde(default)]
+    pub retirements: Option<Retirements>,
+}
+
+/// What operators have retired.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Retirements {
+    /// Single nodes.
+    pub nodes: BTreeSet<NodeId>,
+    /// Whole sites.
+    pub sites: BTreeSet<SiteId>,
 }
 
 impl ControlStatus {
@@ -51,9 +64,22 @@ impl Control {
             synchronized_peer_count: peers.len(),
             clock_error_ms: context.clock_error_ms,
             min_block_issue_ms: self.find_min_block_issue_ms(context),
+            retirements: Some(self.list_retirements(context)),
             confirmed_ms: (self.find_confirmed_ms(context))
                 .filter(|_| !is_cut_off || context.logs.history.confirmed_ms.is_some()),
         }
+    }
+
+    pub(super) fn list_retirements(&self, context: &Context) -> Retirements {
+        let mut retirements = Retirements::default();
+        for (_, record) in iter_valid_records(&self.records, &context.logs.trust) {
+            match record.command {
+                ControlCommand::Retire { node } => retirements.nodes.insert(node),
+                ControlCommand::RetireSite { site } => retirements.sites.insert(site),
+                _ => continue,
+            };
+        }
+        retirements
     }
 
     /// Returns the lower of the time by which data expires and the bounds of all sites' clocks.

@@ -320,6 +320,10 @@ impl Fleet {
                 }
             }
             NetworkCommand::SuggestRate { .. } => {}
+            NetworkCommand::SetCertificate(certificate) => {
+                let credentials = &mut self.hosts[sender].credentials;
+                *credentials = credentials.renew(&certificate).unwrap();
+            }
             NetworkCommand::Close { connection } => {
                 if let Some(Route { remote, .. }) =
                     self.network.routes.remove(&(sender, connection))

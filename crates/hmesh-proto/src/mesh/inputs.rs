@@ -109,7 +109,7 @@ impl Mesh {
     }
 
     pub(super) fn close_expired_links(&mut self) {
-        self.context.reject_expired_peers();
+        self.control.reject_expired_peers(&mut self.context);
         let inbound = self.replicator.iter_inbound(..);
         let feeds = self
             .ring
@@ -292,6 +292,21 @@ impl Mesh {
             .max(now.unix_ms - self.context.clock_error_ms);
         let record = crate::sign_control(&self.context.credentials, issued_at_ms, command);
         self.submit_control(now, &record)
+    }
+
+    /// Uses `certificate` from now on. Returns false unless it differs from the present one only in a later expiry.
+    pub fn install_certificate(
+        &mut self,
+        now: Now,
+        certificate: &hmesh_identity::Certificate,
+    ) -> bool {
+        self.advance_clock(now);
+        crate::control::install_certificate(&mut self.context, certificate)
+    }
+
+    /// Reports whether the next start would lack the certificate of the last `SetCertificate`.
+    pub fn set_certificate_unsaved(&mut self, is_unsaved: bool) {
+        self.diagnosis.is_certificate_unsaved = is_unsaved;
     }
 
     /// Reports the result of the [`crate::Storage::begin_sync`] call that had `token`.

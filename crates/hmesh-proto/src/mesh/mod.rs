@@ -56,7 +56,7 @@ use crate::site::membership::probe::Demotion;
 use crate::site::origin::Origin;
 use crate::site::replication::Replicator;
 use crate::site::retention::Retention;
-use crate::site::tree::{Tree, broadcast_suspicion};
+use crate::site::tree::{Tree, broadcast_suspicion, select_parent};
 use crate::storage::Storage;
 use crate::timer::{Timer, TimerTable};
 use crate::wire::Priority;
@@ -611,7 +611,11 @@ impl Mesh {
                 problems.extend(self.origin.find_problem(&self.context));
                 problems.extend(self.copy_finder.list_problems(&self.context));
                 problems.extend(self.diagnosis.iter_problems().cloned());
-                let block_ids = self.control.list_block_ids(&self.context);
+                let is_root = select_parent(&self.context).is_none();
+                problems.extend(self.control.list_pending_renewals(&self.context, is_root));
+                let mut block_ids = self.control.list_block_ids(&self.context);
+                block_ids.extend(self.control.list_renewal_ids(&self.context));
+                block_ids.sort_unstable();
                 (self.health).send_reports(&mut self.context, &self.replicator, problems, block_ids)
             }
             Timer::Cache => {

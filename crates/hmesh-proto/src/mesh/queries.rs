@@ -317,7 +317,11 @@ impl Mesh {
                     rule_version,
                     health: match self.context.identity.role {
                         Role::Console => {
-                            health.with_problems(self.diagnosis.list_site_problems(*id))
+                            let (context, name) = (&self.context, &site.config.name);
+                            let undelivered =
+                                (self.control).list_undelivered_renewals(context, name, &health);
+                            (health.with_problems(self.diagnosis.list_site_problems(*id)))
+                                .with_problems(undelivered)
                         }
                         _ => health,
                     },

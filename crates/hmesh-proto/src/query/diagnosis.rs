@@ -19,6 +19,7 @@ const PATH_MTU_TEST_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub struct Diagnosis {
+    pub is_certificate_unsaved: bool,
     /// Each problem with the site that it concerns.
     findings: Vec<(SiteId, Problem)>,
 }
@@ -90,6 +91,7 @@ impl Diagnosis {
         };
         for (kind, applies) in [
             ("certificate_expired", context.is_expired(identity)),
+            ("certificate_unsaved", self.is_certificate_unsaved),
             ("key_revoked", context.logs.trust.is_revoked(identity)),
             ("no_route", route_check.is_unrouted()),
             (

@@ -24,6 +24,7 @@ mod keys;
 mod large_sites;
 mod later_release;
 mod leaves;
+mod mesh_renewal;
 mod messages;
 mod metered_uplink;
 mod monitoring;

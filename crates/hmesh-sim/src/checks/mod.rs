@@ -13,6 +13,7 @@ mod latency;
 mod no_centre;
 mod no_false_alert;
 mod no_stale_view;
+mod renewals;
 mod rule_changes;
 mod single_source;
 mod site_alerts;
@@ -261,6 +262,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         ("P7", authentic::find_violations(&run)),
         ("P8", no_centre::find_violations(&run)),
         ("the rules for blocks", blocks::find_violations(&run)),
+        ("the rules for renewals", renewals::find_violations(&run)),
         ("evidence-of", followers::find_violations(&run)),
         ("findings", findings::find_violations(&run)),
         ("the rules for packs", rule_changes::find_violations(&run)),

@@ -196,7 +196,7 @@ impl Network {
                     }
                 }
             }
-            NetworkCommand::SuggestRate { .. } => {}
+            NetworkCommand::SuggestRate { .. } | NetworkCommand::SetCertificate(_) => {}
             NetworkCommand::Close { connection } => {
                 let Some(&id) = self.endpoint_ids.get(&(host, connection)) else {
                     return;

@@ -95,6 +95,20 @@ pub fn add_blocks(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
     }
 }
 
+/// No certificate expires in the run, whatever a clock shows.
+pub fn add_renewals(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
+    let last_ms = hmesh_identity::NEVER_EXPIRES_MS;
+    scenario.topology.certificate_expiry_ms = last_ms - 100 * HOUR_MS;
+    for _ in 0..8 {
+        let [host, server] = [(); 2].map(|()| rng.random_range(scenario.topology.get_hosts()));
+        let command = Command::Renew {
+            site: scenario.topology.get_site(host),
+            expires_ms: last_ms - rng.random_range(0..120) * HOUR_MS,
+        };
+        scenario.add_command(rng.random_range(0..end_ms), server, command);
+    }
+}
+
 /// Lets the fleet converge, and then restarts every node and empties some disks of each site.
 pub fn add_late_restarts(scenario: &mut Scenario, rng: &mut impl Rng) {
     let start_ms = scenario.compute_deadline_ms() + SECOND_MS;

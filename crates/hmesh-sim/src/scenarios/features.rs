@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::commands::{
     add_blocks, add_late_restarts, add_operator_revocation, add_pack_sequence, add_publication,
-    add_reenrolment, add_retirement, add_revocation,
+    add_reenrolment, add_renewals, add_retirement, add_revocation,
 };
 use super::handoffs::add_handoff;
 use super::sides::{add_holder_loss, add_loss_of_two_disks};
@@ -113,6 +113,8 @@ pub enum Feature {
     HolderLoss,
     /// A site with leaves loses any two disks at once
     TwoDisks,
+    /// Operators renew the certificates of sites at any server, with expiries in any order
+    Renewals,
 }
 
 impl Feature {
@@ -188,6 +190,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::OperatorRevocation => add_operator_revocation(scenario, rng, end_ms),
             Feature::Reenrolment => add_reenrolment(scenario, rng, end_ms),
             Feature::Blocks => add_blocks(scenario, rng, end_ms),
+            Feature::Renewals => add_renewals(scenario, rng, end_ms),
             // It has shaped the topology.
             Feature::Leaves => {}
             Feature::HolderLoss => add_holder_loss(scenario, rng, &rules, end_ms),

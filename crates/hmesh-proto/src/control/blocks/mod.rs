@@ -89,12 +89,13 @@ fn compute_block_id(log: LogId) -> u32 {
     compute_hash(&log) as u32
 }
 
-/// Returns the time after which a block or an unblock has no effect.
+/// Returns the time after which a block, an unblock or a renewal has no effect.
 fn find_end_ms(command: &ControlCommand, issued_at_ms: i64) -> Option<i64> {
     let max_ms = issued_at_ms.saturating_add(MAX_DURATION_DAYS * DAY_MS);
     match command {
         ControlCommand::Block { expires_at_ms, .. } => Some(max_ms.min(*expires_at_ms)),
         ControlCommand::Unblock(_) => Some(max_ms),
+        ControlCommand::Renew(renewal) => Some(renewal.expires_ms),
         _ => None,
     }
 }

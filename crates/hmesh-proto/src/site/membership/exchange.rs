@@ -102,8 +102,10 @@ impl Membership {
             }
             return Err("probe_expired");
         }
-        // Anybody can replay a `Hello`, so it never replaces the key of a responsive member.
+        let enrolled = (self.members.get(&sender)).and_then(|member| member.identity.as_ref());
+        // Anybody can replay a probe, so none undoes a renewal, and no `Hello` replaces the key of a responsive member.
         if offered.is_some()
+            && !enrolled.is_some_and(|enrolled| enrolled.is_renewal_of(&identity))
             && !(is_hello && self.members.get(&sender).is_some_and(Member::is_confirmed))
         {
             self.enrol_member(identity, Some(key), address);
@@ -141,7 +143,8 @@ impl Membership {
                 {
                     member.last_ping_ms = self.clock_ms + 1;
                     member.last_return_ping_ms = member.last_ping_ms;
-                    self.send_probe(address, &key, false, ping);
+                    let lacks_renewal = member.answered_ping_ms <= self.renewed_ms;
+                    self.send_probe(address, &key, lacks_renewal, ping);
                 }
             }
             ProbeKind::Ack {
@@ -158,6 +161,9 @@ impl Membership {
                 let round_trip_ms = self.clock_ms.saturating_sub(sent_ms).max(0);
                 self.awareness.record_delay(round_trip_ms);
                 self.record_round_trip(sender, round_trip_ms);
+                if let Some(member) = self.members.get_mut(&sender) {
+                    member.answered_ping_ms = member.answered_ping_ms.max(sent_ms);
+                }
                 let former_address = self.record_instance(sender, address, instance);
                 self.handle_ack(
                     sender,
@@ -294,7 +300,9 @@ impl Membership {
             return;
         };
         // A renewal keeps the key, so only this tells the member of it.
-        let with_certificate = !member.is_confirmed() || reported.is_some();
+        let with_certificate = !member.is_confirmed()
+            || reported.is_some()
+            || member.answered_ping_ms <= self.renewed_ms;
         let alternatives = (member.candidates.iter().copied())
             .filter(|_| !member.is_responsive())
             .chain(reported)

@@ -81,6 +81,8 @@ pub struct Member {
     /// The highest `sent_ms` of the pings of the member's present process.
     pub newest_ping_ms: i64,
     pub last_ack_ms: i64,
+    /// When this node sent the newest ping that it has answered under `key`.
+    pub answered_ping_ms: i64,
     /// When it last refused a ping, unless it has answered one since.
     pub refused_ms: Option<i64>,
     pub last_ping_ms: i64,
@@ -117,6 +119,7 @@ impl Member {
             lag_ms: 0,
             newest_ping_ms: 0,
             last_ack_ms: i64::MIN / 2,
+            answered_ping_ms: i64::MIN / 2,
             refused_ms: None,
             last_ping_ms: i64::MIN / 2,
             last_return_ping_ms: i64::MIN / 2,

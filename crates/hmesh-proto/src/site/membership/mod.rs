@@ -149,6 +149,8 @@ pub struct Membership {
     pub is_member_list_changed: bool,
     pub suspicion_count: u64,
     credentials: Credentials,
+    /// When the certificate was renewed. Pings carry it until the member answers a later one.
+    renewed_ms: i64,
     advertised: Option<SocketAddr>,
     archive_count: usize,
     members: BTreeMap<NodeId, Member>,
@@ -212,6 +214,7 @@ impl Membership {
                 .filter(|address| !address.ip().is_unspecified()),
             archive_count: config.archive_count,
             credentials,
+            renewed_ms: i64::MIN,
             unsettled: members.keys().copied().collect(),
             revision: 1,
             own_revision: 1,
@@ -367,13 +370,22 @@ impl Membership {
 
     /// Iterates over the names of the dead members, each with whether its certificate has expired.
     pub fn list_dead_names(&self) -> impl Iterator<Item = (&str, bool)> {
+        self.iter_dead_members().map(|(name, identity)| {
+            let is_expired = identity.is_some_and(|identity| identity.expires_ms < self.unix_ms);
+            (name, is_expired)
+        })
+    }
+
+    /// Iterates over the names of the dead members, each with its last known certificate.
+    pub fn iter_dead_members(&self) -> impl Iterator<Item = (&str, Option<&Identity>)> {
         (self.members.iter())
             .filter(|(node, _)| self.view.alive.binary_search(node).is_err())
-            .map(|(_, member)| {
-                let is_expired = (member.identity.as_ref())
-                    .is_some_and(|identity| identity.expires_ms < self.unix_ms);
-                (member.name.as_str(), is_expired)
-            })
+            .map(|(_, member)| (member.name.as_str(), member.identity.as_deref()))
+    }
+
+    /// Replaces this node's certificate with a renewal, which the next pings announce.
+    pub fn set_credentials(&mut self, credentials: Credentials) {
+        (self.credentials, self.renewed_ms) = (credentials, self.clock_ms);
     }
 
     /// Enrols the unknown members of a stored or received list, takes the addresses of silent ones
