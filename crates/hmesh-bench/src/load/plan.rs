@@ -63,12 +63,6 @@ impl Plan {
     pub fn new(mut options: LoadOptions, layout: Layout, start_ms: i64) -> anyhow::Result<Self> {
         options.validate()?;
         anyhow::ensure!(
-            options.workload != Workload::Production
-                || layout.sites.len() <= production::MAX_SITE_COUNT,
-            "the production load has at most {} sites",
-            production::MAX_SITE_COUNT
-        );
-        anyhow::ensure!(
             options.continuing_keys == 0 || layout.sites.iter().any(|site| !site.is_vessel()),
             "--continuing-keys needs a shore site"
         );
@@ -293,8 +287,12 @@ impl Plan {
     ) -> Event {
         let signal_and_entity = if self.options.workload == Workload::Production {
             let rank = self.entity_ranks.sample(random) as u32 - 1;
-            let is_vessel = self.layout.get_site(node).is_vessel();
-            production::draw_background(self.layout.get_site_index(node), is_vessel, rank, random)
+            production::draw_background(
+                &self.layout,
+                self.layout.get_site_index(node),
+                rank,
+                random,
+            )
         } else {
             let signal = match random.random_range(0..100) {
                 0..45 => Signal::FirewallDenial,

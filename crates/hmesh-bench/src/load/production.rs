@@ -6,6 +6,7 @@
 use std::io::Write;
 use std::net::Ipv4Addr;
 
+use hmesh_cluster::Layout;
 use hmesh_oracle::{Condition, Input, Kind, Rule};
 use jiff::Timestamp;
 use rand::Rng;
@@ -16,7 +17,8 @@ use super::workload::Recipe;
 
 /// Background entities from this index on are private addresses, each of one site.
 pub(super) const FIRST_PRIVATE_ENTITY: u32 = 200_000;
-const SITE_ADDRESS_COUNT: u32 = 200;
+/// A fleet of over 500 sites has fewer private addresses in each.
+const MAX_SITE_ADDRESS_COUNT: u32 = 200;
 const DOMAIN_COUNT: u32 = 20_000;
 /// 2^30 public addresses follow this one.
 const FIRST_PUBLIC_ADDRESS: u32 = Ipv4Addr::new(11, 0, 0, 0).to_bits();
@@ -139,11 +141,12 @@ pub(super) fn get_matched_rules(event: &Event) -> u32 {
 
 /// Returns the signal and entity of a background event of `site`. `rank` follows Zipf(1).
 pub(super) fn draw_background(
+    layout: &Layout,
     site: usize,
-    is_vessel: bool,
     rank: u32,
     random: &mut impl Rng,
 ) -> (Signal, u32) {
+    let is_vessel = layout.sites[site].is_vessel();
     let signal = match random.random_range(0..100) {
         0..40 if is_vessel => return (TunnelQuery, rank % DOMAIN_COUNT),
         0..25 | 40..50 => FirewallDenial,
@@ -152,16 +155,14 @@ pub(super) fn draw_background(
         _ => WebError,
     };
     if is_vessel || random.random_bool(0.1) {
-        let offset = site as u32 * SITE_ADDRESS_COUNT + rank % SITE_ADDRESS_COUNT;
+        let address_count = MAX_SITE_ADDRESS_COUNT
+            .min((FIRST_SCANNER_ENTITY - FIRST_PRIVATE_ENTITY) / layout.sites.len() as u32);
+        let offset = site as u32 * address_count + rank % address_count;
         (signal, FIRST_PRIVATE_ENTITY + offset)
     } else {
         (signal, rank % FIRST_PRIVATE_ENTITY)
     }
 }
-
-/// The number of sites that have their own private addresses.
-pub(super) const MAX_SITE_COUNT: usize =
-    ((FIRST_SCANNER_ENTITY - FIRST_PRIVATE_ENTITY) / SITE_ADDRESS_COUNT) as usize;
 
 /// Returns the differences between the public and the private addresses of a load and their entities.
 fn get_address_offsets(codec: EntityCodec) -> [u32; 2] {
