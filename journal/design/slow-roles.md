@@ -30,7 +30,7 @@ What went wrong on the way:
 
 The delay is in the streams' queues, and heartbeats, which are datagrams, pass it. Acknowledgements would show it, but may be deferred by 1.5 s. So the first three delegates send echoes on the live streams to up to seven other sites.
 A site that is slow toward most of them, and at least two, has the slow link. A console stands in for the second if there is only one other site. The limit is 0.6 s plus both ends' slack.
-The site then takes no mirrors and no partitions, unless all sites say so. It still serves its own evidence. Only a site's own word counts ashore; a vessel hears of all of them from its mirrors.
+The site then takes no mirrors and no partitions, but at most half of the sites are excused ([N240](../bugs/network/N240-congested-sites-leave-all-duties-to-one.md)). It still serves its own evidence. Only a site's own word counts ashore; a vessel hears of all of them from its mirrors.
 
 The first version needed one finished slow echo. After a sudden congestion that echo sat behind a full window, and the simulated p99 fell only from 27.9 to 19.5 s. An open echo now counts while its link delivers other messages.
 

@@ -71,6 +71,15 @@ fn select_measured_links(context: &Context) -> Vec<(ConnectionId, Option<SiteId>
     links.into_iter().filter_map(select_link).collect()
 }
 
+/// Removes the `congested` sites from the sorted `sites`, and returns them in order. It removes at most half
+/// of `sites`, so that the others' duties at most double when a common cause congests nearly all.
+fn remove_congested_sites(sites: &mut Vec<SiteId>, congested: &BTreeSet<SiteId>) -> Vec<SiteId> {
+    let max_count = sites.len() / 2;
+    (sites.extract_if(.., |site| congested.contains(site)))
+        .take(max_count)
+        .collect()
+}
+
 impl Congestion {
     pub fn handle_message(
         &mut self,
@@ -153,11 +162,7 @@ impl Congestion {
             true => directory.list_shore_sites(),
             false => directory.live_shore_sites.clone(),
         };
-        directory.avoided_sites.clear();
-        if (directory.hosting_sites.iter()).any(|site| !congested.contains(site)) {
-            (directory.hosting_sites).retain(|site| !congested.contains(site));
-            directory.avoided_sites.extend(congested);
-        }
+        directory.avoided_sites = remove_congested_sites(&mut directory.hosting_sites, &congested);
         if is_shore_node(&context.identity) {
             self.send_reports(context, own_site);
         }
@@ -181,6 +186,29 @@ impl Congestion {
                 context.links.send(connection, Message::Congestion(report));
             }
             (self.sent).extend((!sites.is_empty()).then_some((connection, sites)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn congestion_removes_at_most_half_of_the_hosting_sites() {
+        for (site_count, congested_count, expected_count) in [
+            (1, 1, 1),
+            (2, 1, 1),
+            (76, 3, 73),
+            (76, 75, 38),
+            (76, 76, 38),
+        ] {
+            let mut sites = Vec::from_iter((0..site_count).map(SiteId));
+            let congested = BTreeSet::from_iter((0..congested_count).map(SiteId));
+            let avoided = remove_congested_sites(&mut sites, &congested);
+            assert_eq!(sites.len(), expected_count);
+            assert_eq!(avoided.len(), site_count as usize - expected_count);
+            assert!(avoided.iter().all(|site| congested.contains(site)));
         }
     }
 }

@@ -129,7 +129,7 @@ pub struct Directory {
     pub live_shore_sites: Vec<SiteId>,
     /// The shore sites that take ring partitions and mirrors, sorted: those that are live and not avoided.
     pub hosting_sites: Vec<SiteId>,
-    /// The shore sites with a congested link, unless all have one.
+    /// The shore sites with a congested link, up to half of the live ones.
     pub avoided_sites: Vec<SiteId>,
     /// The hash of the held control logs.
     pub control_hash: u64,
