@@ -19,6 +19,8 @@ treat them as any evidence, and the copies of several deciders are one event. Th
 | **the decider derives from its whole proof, and the core and archives log what their index lacks** | no state beyond the logs. A start, a pack or a revocation repeats the comparison |
 | each entry carries the first verdict | not built. That is up to 20 KiB for each event, and grows with each hop. It would also stop little: a compromised node can add invented failures to any bot's real event, and get a true verdict for any account ([N135](../bugs/trust/N135-attested-evidence.md)) |
 
+The first holder fetches what a sample omits ([N136](../bugs/detection/N136-evidence-that-is-not-followed.md)). A reader verifies an alert only beside the followed verdicts ([N135](../bugs/trust/N135-attested-evidence.md)).
+
 A site also derives its own events of a notice. A site-local entity needs that, and so does a vessel that is cut off later. The entry names the node and the site that acknowledged the event, which gives `hmesh.site` and the original line.
 
 `hmesh.account` is computed from the recorded `user.name` when facts are derived. It adds no bytes, and applies to stored evidence.

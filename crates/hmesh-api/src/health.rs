@@ -55,6 +55,11 @@ fn add_counts(counts: &mut BTreeMap<String, u32>, added: &BTreeMap<String, u32>)
 }
 
 impl Health {
+    /// Whether any live node runs release 0.2.
+    pub fn runs_release_0_2(&self) -> bool {
+        (self.releases.keys()).any(|release| release.starts_with("0.2."))
+    }
+
     /// Returns the health of a process with `problems`.
     pub fn from_problems(problems: Vec<Problem>) -> Self {
         let mut problem_counts = BTreeMap::new();

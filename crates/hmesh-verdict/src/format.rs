@@ -7,7 +7,6 @@ use hmesh_correlate::{
     Contribution, Episode, Fact, Observation, ObservationOrigin, RuleSet, Source, Witness,
 };
 use hmesh_identity::{Identity, Role, SignedMessage};
-use hmesh_log::encoding::decode;
 
 use super::signed_rule::{
     RuleDigest, compute_directory_digest, compute_renamed_digest, compute_undated_digest,
@@ -15,6 +14,8 @@ use super::signed_rule::{
 };
 use super::{Verdict, VerdictBody, is_finding, take_pack};
 use crate::alert::{Alert, Timestamp};
+use crate::export::decode_appendix;
+use crate::followed::UNCONFIRMED_REASON;
 use crate::proof::{Proof, ProvenFact, extract_surplus_facts};
 use crate::trust::{NodeKeys, Trust};
 
@@ -70,9 +71,12 @@ impl VerdictBody {
     }
 
     /// Whether `facts` prove the episode and the score.
-    fn is_supported_by(&self, facts: &[ProvenFact]) -> bool {
+    pub(crate) fn is_supported_by<'a>(
+        &self,
+        facts: impl IntoIterator<Item = &'a ProvenFact>,
+    ) -> bool {
         let mut keys = NodeKeys::default();
-        let facts = Vec::from_iter(facts.iter().map(|proven| {
+        let facts = Vec::from_iter(facts.into_iter().map(|proven| {
             let mut fact = proven.fact.clone();
             fact.source.node = (keys.assign_alias(&proven.origin)).unwrap_or(fact.source.node);
             fact
@@ -88,6 +92,7 @@ impl VerdictBody {
 }
 
 /// A verdict whose signatures are valid.
+#[derive(Clone)]
 pub struct CheckedVerdict {
     /// The signed content.
     pub body: VerdictBody,
@@ -101,6 +106,14 @@ pub struct CheckedVerdict {
     pub facts: Vec<ProvenFact>,
     /// Whether signed facts prove the whole score.
     pub is_complete: bool,
+    /// Proven facts of the episode that `facts` does not list.
+    pub other_facts: Vec<ProvenFact>,
+    /// The evidence of other alerts that [`Self::confirm_evidence`] has confirmed.
+    pub(crate) confirmed_sources: BTreeSet<Source>,
+    /// Whether the score needs no other such evidence.
+    pub is_confirmed: bool,
+    /// Whether a followed verdict has a void entry.
+    pub follows_revoked_evidence: bool,
     /// Whether a proven entry is void.
     pub has_revoked_evidence: bool,
     /// Whether the key of the decider or of a source has been revoked, even if its entries stay valid.
@@ -186,7 +199,11 @@ impl Verdict {
         let has_revoked_evidence = facts.iter().any(|proven| proven.is_revoked);
         let has_revoked_key = (facts.iter().map(|proven| &proven.origin).chain([&decider]))
             .any(|identity| trust.is_revoked(identity));
-        Ok(CheckedVerdict {
+        let mut verdict = CheckedVerdict {
+            other_facts: Vec::new(),
+            confirmed_sources: BTreeSet::new(),
+            is_confirmed: false,
+            follows_revoked_evidence: false,
             body,
             rule_digest,
             has_rule_summary,
@@ -195,20 +212,31 @@ impl Verdict {
             facts,
             is_complete,
             has_revoked_evidence,
-        })
+        };
+        verdict.update_confirmation();
+        Ok(verdict)
     }
 }
 
 impl CheckedVerdict {
     /// Extends a sample. Copies that the decider had not received must not undo the test by node,
     /// so one copy of each event is tried first. The test by host may need the others.
-    pub fn add_facts(&mut self, facts: Vec<ProvenFact>) {
-        let body = &self.body;
-        let times_ms = body.time_ms.saturating_sub(body.rule.horizon_ms()) + 1..=body.time_ms;
-        self.facts.extend(facts);
-        self.facts.retain(|ProvenFact { fact, .. }| {
-            fact.contribution.key == body.key && times_ms.contains(&fact.contribution.time_ms)
+    /// The episode's facts that it does not use become [`Self::other_facts`].
+    pub fn add_facts(&mut self, mut facts: Vec<ProvenFact>) {
+        let (body, horizon_ms) = (&self.body, self.body.rule.horizon_ms());
+        let window_ms = body.get_episode().get_time_range();
+        let episode_ms = window_ms.start.saturating_sub(horizon_ms)..window_ms.end;
+        facts.retain(|ProvenFact { fact, .. }| {
+            fact.contribution.key == body.key && episode_ms.contains(&fact.contribution.time_ms)
         });
+        if self.is_complete {
+            return self.other_facts.extend(facts);
+        }
+        let times_ms = body.time_ms.saturating_sub(horizon_ms) + 1..=body.time_ms;
+        self.facts.extend(facts);
+        self.other_facts.extend(self.facts.extract_if(.., |proven| {
+            !times_ms.contains(&proven.fact.contribution.time_ms)
+        }));
         let surplus = extract_surplus_facts(&body.rule, &mut self.facts);
         let mut events = BTreeSet::new();
         let is_copy = |proven: &mut ProvenFact| {
@@ -219,10 +247,13 @@ impl CheckedVerdict {
         };
         let copies: Vec<_> = self.facts.extract_if(.., is_copy).collect();
         // The decider may have kept the other side of a pair, or have known no mark.
-        self.is_complete = [Vec::new(), copies, surplus].into_iter().any(|facts| {
+        let mut additions = [Vec::new(), copies, surplus].into_iter();
+        self.is_complete = additions.any(|facts| {
             self.facts.extend(facts);
             body.is_supported_by(&self.facts)
         });
+        self.other_facts.extend(additions.flatten());
+        self.update_confirmation();
     }
 
     /// Returns the alert as users see it.
@@ -253,6 +284,7 @@ impl CheckedVerdict {
                 !self.is_complete,
                 "the verdict proves only a sample of its evidence",
             ),
+            (!self.is_confirmed, UNCONFIRMED_REASON),
         ]
         .into_iter()
         .find_map(|(applies, reason)| applies.then(|| reason.to_owned()));
@@ -265,7 +297,7 @@ impl CheckedVerdict {
             detected_by: self.decider.name.clone(),
             detected_in: self.decider.site_name.clone(),
             evidence_count: body.fact_count.max(witness.facts.len() as u64),
-            revoked: self.has_revoked_key,
+            revoked: self.has_revoked_key || self.follows_revoked_evidence,
             finding: body.is_finding,
             verified: unverified_reason.is_none(),
             unverified_reason,
@@ -286,7 +318,7 @@ impl CheckedVerdict {
             if let Some(observation) = &proven.observation {
                 item.describe_observation(&body.rule, observation);
             }
-            item.verified = !proven.is_revoked;
+            item.verified = !proven.is_revoked && !self.is_unconfirmed(proven);
             item.late_by_seconds = delays
                 .get(&proven.fact.source.into())
                 .and_then(|delay| **delay);
@@ -295,16 +327,34 @@ impl CheckedVerdict {
     }
 }
 
-/// Checks an exported proof offline and returns its alert. The proof is a verdict, followed by the
-/// proof of the remaining evidence if the verdict carries a sample. With `rules`, the alert is verified
-/// only if its rule is one of them; without, the rule inside the proof is taken as given.
+/// Checks an [exported proof](crate::build_export) offline and returns its alert. With `rules`, the alert is
+/// verified only if its rule and the followed ones are among them; without, those in the proof are taken as given.
 pub fn verify_proof(
     mut trust: Trust,
     mut proof: &[u8],
     rules: Option<&RuleSet>,
 ) -> Result<Alert, VerdictError> {
     take_pack(&mut proof)?;
-    let mut verdict = Verdict::take(&mut proof)?;
+    let verdict = Verdict::take(&mut proof)?;
+    let (pages, parts) = decode_appendix(proof).ok_or(VerdictError::Malformed)?;
+    let mut followed = Vec::new();
+    for part in parts {
+        let verdict = Verdict::decode(&part.verdict)?;
+        let (verdict, is_rule_known) =
+            verify_part(&mut trust, (verdict, &part.pages), &followed, rules)?;
+        followed.extend((is_rule_known && !verdict.body.is_finding).then_some(verdict));
+    }
+    let (verdict, is_rule_known) = verify_part(&mut trust, (verdict, &pages), &followed, rules)?;
+    Ok(verdict.build_alert(is_rule_known))
+}
+
+/// Returns `verdict` with what `pages` and `followed` prove, and whether its rule is known.
+fn verify_part(
+    trust: &mut Trust,
+    (mut verdict, pages): (Verdict, &Proof),
+    followed: &[CheckedVerdict],
+    rules: Option<&RuleSet>,
+) -> Result<(CheckedVerdict, bool), VerdictError> {
     let undated_digest =
         (verdict.undated_rule_digest).unwrap_or_else(|| compute_undated_digest(&verdict.body.rule));
     let directory_digest = (rules.filter(|_| !verdict.has_rule_summary()))
@@ -322,16 +372,19 @@ pub fn verify_proof(
     if let Some(rule) = listed_rule.filter(|_| verdict.has_rule_summary()) {
         verdict.replace_rule_summary(rule.clone())?;
     }
-    let mut verdict = verdict.verify(&mut trust)?;
-    if !proof.is_empty() && !verdict.has_rule_summary {
-        let pages: Proof = decode(proof).ok_or(VerdictError::Malformed)?;
+    let mut verdict = verdict.verify(trust)?;
+    if !pages.chunks.is_empty() && !verdict.has_rule_summary {
         let mut facts =
-            (pages.verify(&mut trust, &verdict.body.rule)).ok_or(VerdictError::InvalidProof)?;
+            (pages.verify(trust, &verdict.body.rule)).ok_or(VerdictError::InvalidProof)?;
         facts.retain(|proven| !proven.is_revoked);
         verdict.has_revoked_key |= facts.iter().any(|proven| trust.is_revoked(&proven.origin));
         verdict.add_facts(facts);
     }
+    for other in followed {
+        verdict.confirm_evidence(other);
+    }
     let is_rule_known = listed_rule.is_some()
+        || is_former_builtin_rule(&verdict.rule_digest)
         || rules.is_none_or(|rules| rules.pack().has_initial_digest(verdict.rule_digest));
-    Ok(verdict.build_alert(is_rule_known || is_former_builtin_rule(&verdict.rule_digest)))
+    Ok((verdict, is_rule_known))
 }

@@ -4,6 +4,7 @@
 pub mod alert;
 mod encoding;
 mod export;
+mod followed;
 mod format;
 pub mod proof;
 mod rule_summary;
@@ -14,7 +15,8 @@ pub use self::encoding::{
     Verdict, VerdictBody, VerdictHeader, append_signature, encode_level, find_decider_certificate,
     has_later_version, is_finding, read_episode, read_rule_digest, toggle_finding_key,
 };
-pub use self::export::{attach_pack, take_pack};
+pub use self::export::{ProofPart, attach_pack, build_export, take_pack};
+pub use self::followed::UNCONFIRMED_REASON;
 pub use self::format::{CheckedVerdict, UNKNOWN_RULE_REASON, VerdictError, verify_proof};
 pub use self::signed_rule::{
     RuleDigest, compute_rule_digest, decode_large_rule, decode_rule, encode_large_rule,

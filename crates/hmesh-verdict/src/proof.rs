@@ -42,6 +42,7 @@ pub struct Proof {
 }
 
 /// A fact whose origin's signature has been checked.
+#[derive(Clone)]
 pub struct ProvenFact {
     /// The fact that the entry gives.
     pub fact: Fact,

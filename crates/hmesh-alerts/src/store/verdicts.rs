@@ -58,7 +58,11 @@ pub fn store_verdicts(
                 }
             }
             VerdictOutcome::Accepted { alert, proof } => {
-                let proof = locate_proof(proof);
+                // The log's entry lacks the followed verdicts.
+                let proof = match alert.evidence.iter().any(|item| item.attested_by.is_some()) {
+                    true => ProofLocation::Stored(proof.clone()),
+                    false => locate_proof(proof),
+                };
                 let existing = find_alert(transaction, &alert.id)?;
                 // The coverage stands in for a tombstone that was evicted, or that release 0.2 never wrote.
                 if existing.is_none()

@@ -208,6 +208,8 @@ impl Mesh {
             }
             pause => pause,
         };
+        self.has_unfinished_work |=
+            (self.reporter).recheck_followers(&mut self.context, &mut self.replicas);
         if !self.replicas.verdicts.has_unreported() {
             self.bulk.reports.is_pending = false;
         } else if self.context.membership.is_in_core()

@@ -227,6 +227,17 @@ impl Mesh {
                 id,
                 priority: Priority::Backlog,
                 proof,
+            } if is_shore_link => self.evidence_repair.samples.handle_page(
+                &mut self.context,
+                &mut self.replicas,
+                &self.ring,
+                (id, connection),
+                &proof,
+            ),
+            Message::Proof {
+                id,
+                priority: Priority::Backlog,
+                proof,
             } => self.reporter.handle_page(
                 &mut self.context,
                 &mut self.replicas,

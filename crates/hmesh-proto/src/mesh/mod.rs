@@ -13,7 +13,7 @@ mod signals;
 
 use std::sync::Arc;
 
-use hmesh_api::{NetworkCommand, Now, Output, Scope};
+use hmesh_api::{Health, NetworkCommand, Now, Output, Scope};
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Credentials, Identity, Role};
 use rand::SeedableRng;
@@ -455,7 +455,12 @@ impl Mesh {
             self.context.membership.refresh_view();
             self.replicas.reconcile_partial(&mut self.context);
             (self.lag_monitor).reconcile_lag(&mut self.context, &self.replicator);
-            (self.evidence_repair).reconcile_evidence(&mut self.context, &mut self.replicas);
+            self.evidence_repair.reconcile_evidence(
+                &mut self.context,
+                &mut self.replicas,
+                &self.ring,
+                |site| (self.health.get_reports().get(&site)).is_some_and(Health::runs_release_0_2),
+            );
             self.route_signals();
         }
         self.control.reconcile_control(

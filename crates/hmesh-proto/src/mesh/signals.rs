@@ -69,6 +69,7 @@ impl Mesh {
     fn handle_new_rules(&mut self) {
         self.origin.restart_thinning(&mut self.context);
         self.evidence_repair.restart_comparison();
+        self.notifier.restart_visits();
         self.copy_finder.handle_new_rules(&self.context);
         let rules = self.context.rules.clone();
         self.replicas.handle_new_rules(&mut self.context);
@@ -90,6 +91,7 @@ impl Mesh {
         self.ring
             .handle_revocation(&mut self.context, voids_history || !revoked.is_empty());
         self.decider.forget_proven_copies();
+        self.reporter.handle_revocation();
         self.decider.findings.forget_decisions();
         self.evidence_repair.restart_comparison();
         self.replicas.exclude_revoked_evidence(&self.context);

@@ -1,10 +1,12 @@
 //! Rules that list `{evidence-of: NAME}`.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use hmesh_correlate::{Extractor, RuleSet, RuleSource};
+use hmesh_correlate::{AlertLink, Extractor, Observation, RuleSet, RuleSource};
 use hmesh_event::{Parser, ParserOptions};
-use hmesh_verdict::verify_proof;
+use hmesh_verdict::{UNCONFIRMED_REASON, Verdict, verify_proof};
 
 use super::revocation::build_revocation;
 use super::*;
@@ -52,6 +54,17 @@ impl Fleet {
     }
 
     fn submit_action(&mut self, host: HostIndex, action: &str, user: &str, time_ms: i64) {
+        let observations = self.extract_action(host, action, user, time_ms);
+        self.submit_observations(host, &observations);
+    }
+
+    fn extract_action(
+        &mut self,
+        host: HostIndex,
+        action: &str,
+        user: &str,
+        time_ms: i64,
+    ) -> Vec<Observation> {
         let line = format!(
             r#"{{"@timestamp":"{}","event.action":"{action}","user.name":"{user}","source.ip":"203.0.113.9","host.name":"host-{host}"}}"#,
             crate::Timestamp(time_ms)
@@ -64,7 +77,7 @@ impl Fleet {
         let mut observations = Vec::new();
         Extractor::new(self.get_mesh(host).get_rules())
             .extract_observations(&event, &mut observations);
-        self.submit_observations(host, &observations);
+        observations
     }
 
     /// Fails a login for `root`, `anna` and `bert` at one of `hosts` each.
@@ -80,11 +93,9 @@ impl Fleet {
 
     /// Returns the verified alerts of `rule` that `host` has been given, each with its proof.
     fn find_rule_alerts(&self, host: HostIndex, rule: &str) -> Vec<(Alert, Vec<u8>)> {
-        let alerts = (self.hosts[host].outcomes.values()).filter_map(|outcome| match outcome {
-            VerdictOutcome::Accepted { alert, proof } => Some((alert.clone(), proof.clone())),
-            _ => None,
-        });
-        Vec::from_iter(alerts.filter(|(alert, _)| alert.rule == rule && alert.verified))
+        let mut alerts = self.list_rule_outcomes(host, rule);
+        alerts.retain(|(alert, _)| alert.verified);
+        alerts
     }
 
     #[track_caller]
@@ -153,36 +164,114 @@ fn an_intruder_is_followed_over_two_hops_in_and_between_sites() {
     }
 }
 
-/// Returns the number of accounts of which an alert shows that they were followed, after a spray on `user_count`.
-fn count_followed_accounts(user_count: usize) -> usize {
-    let mut fleet = Fleet::start(&[("port", 2)]);
-    let first_rules = FIRST_RULES.replace("gte: 3", &format!("gte: {user_count}"));
-    fleet.publish_rule_texts(&[&first_rules, &FOLLOWERS.replace("gte: 2", "gte: 1")]);
-    for index in 0..user_count {
-        fleet.submit_action(
-            index % 2,
-            "failure",
-            &format!("user-{index}"),
-            fleet.now.unix_ms,
-        );
+/// Returns the rules with a spray of `user_count` accounts, and with an alert of `twice` for each followed one.
+fn build_large_spray_rules(user_count: usize) -> [String; 2] {
+    [
+        FIRST_RULES.replace("gte: 3", &format!("gte: {user_count}")),
+        FOLLOWERS.replace("gte: 2", "gte: 1"),
+    ]
+}
+
+impl Fleet {
+    fn submit_large_spray(&mut self, hosts: &[HostIndex], user_count: usize) {
+        for (index, host) in hosts.iter().cycle().take(user_count).enumerate() {
+            self.submit_action(*host, "failure", &format!("user-{index}"), self.now.unix_ms);
+        }
+    }
+
+    fn count_followed_accounts(&self) -> usize {
+        let alerts = self.find_rule_alerts(self.console, "twice");
+        BTreeSet::from_iter(alerts.iter().map(|(alert, _)| &alert.id)).len()
+    }
+}
+
+#[test]
+fn every_event_of_a_large_witness_is_followed_in_and_between_sites() {
+    for (hosts, user_count) in [(&[0, 1][..], 300), (&[3, 4], 500), (&[0, 3, 5], 600)] {
+        let mut fleet = Fleet::start(&SITES);
+        let [first_rules, followers] = build_large_spray_rules(user_count);
+        fleet.publish_rule_texts(&[&first_rules, &followers]);
+        fleet.submit_large_spray(hosts, user_count);
+        fleet.run_for(2 * REPAIR_MS);
+        assert_eq!(fleet.count_followed_accounts(), user_count);
+    }
+}
+
+#[test]
+fn a_new_rule_follows_what_a_sample_omits_once_its_site_is_reachable() {
+    let mut fleet = Fleet::start(&[("port-a", 2), ("vessel", 2)]);
+    let [first_rules, followers] = build_large_spray_rules(300);
+    fleet.publish_rule_texts(&[&first_rules]);
+    fleet.submit_large_spray(&[0, 1, 2, 3], 300);
+    fleet.run_for(REPAIR_MS);
+    [2, 3].into_iter().for_each(|host| fleet.stop_host(host));
+    let is_answering = Rc::new(Cell::new(false));
+    for host in 0..2 {
+        let is_answering = is_answering.clone();
+        fleet.add_filter(host, move |_, payload| {
+            is_answering.get() || !matches!(payload, Payload::Message(Message::RequestProof { .. }))
+        });
+    }
+    fleet.publish_rule_texts(&[&first_rules, &followers]);
+    fleet.run_for(REPAIR_MS);
+    is_answering.set(true);
+    fleet.run_for(2 * REPAIR_MS);
+    assert_eq!(fleet.count_followed_accounts(), 300);
+}
+
+#[test]
+fn a_shore_site_follows_its_site_local_entities_despite_a_lost_notice_or_a_firewall() {
+    for is_open in [true, false] {
+        let mut fleet = Fleet::create(&[("port-a", 1), ("port-b", 1), ("port-c", 1)]);
+        fleet.hosts[2].interface.is_open = is_open;
+        fleet.start_hosts();
+        fleet.publish_rule_texts(&[FIRST_RULES, FOLLOWERS]);
+        let is_lossy = Rc::new(Cell::new(is_open));
+        for host in 0..3 {
+            let is_lossy = is_lossy.clone();
+            fleet.add_filter(host, move |_, payload| {
+                !(is_lossy.get() && matches!(payload, Payload::Message(Message::Notice { .. })))
+            });
+        }
+        // `root` fails at a site that does not decide the spray.
+        let rules = fleet.get_mesh(0).get_rules().clone();
+        let key = rules
+            .find_rule("spray")
+            .unwrap()
+            .build_key(&["203.0.113.9"]);
+        let ring_sites = fleet.get_mesh(0).get_owners(&key.unwrap()).ring_sites;
+        let host = if ring_sites[0] == "port-c" { 1 } else { 2 };
+        fleet.submit_spray([host, 0, 0]);
+        let spray = fleet.wait_for_rule_alert(fleet.console, "spray", TIMELY_MS);
+        assert_ne!(spray.detected_by, fleet.get_identity(host).name);
+        is_lossy.set(false);
+        fleet.submit_success(host, "root");
+        fleet.wait_for_rule_alert(fleet.console, "takeover", REPAIR_MS);
+    }
+}
+
+#[test]
+fn a_mirror_follows_the_alerts_of_a_vessel_of_release_0_2() {
+    let mut fleet = Fleet::start(&SITES);
+    for host in 3..5 {
+        fleet.add_filter(host, |_, payload| {
+            if let Payload::Message(Message::Health(_, health)) = payload {
+                health.releases = [("0.2.3".to_owned(), 2)].into();
+            }
+            true
+        });
+        fleet.restart_host(host);
     }
     fleet.run_for(REPAIR_MS);
-    let alerts = fleet.find_rule_alerts(fleet.console, "twice");
-    BTreeSet::from_iter(alerts.iter().map(|(alert, _)| &alert.id)).len()
-}
-
-#[test]
-fn every_event_of_a_verdict_that_carries_a_sample_is_followed() {
-    assert_eq!(count_followed_accounts(300), 300);
-}
-
-/// Bug N136.
-#[test]
-#[should_panic(expected = "only a sample is followed")]
-fn every_event_of_a_huge_witness_is_followed() {
-    let followed_count = count_followed_accounts(600);
-    assert!(followed_count > 0);
-    assert!(followed_count == 600, "only a sample is followed");
+    fleet.publish_rule_texts(&[FIRST_RULES]);
+    fleet.submit_spray([3, 4, 3]);
+    let spray = fleet.wait_for_rule_alert(fleet.console, "spray", REPAIR_MS);
+    assert_eq!(spray.detected_in, "vessel");
+    // The vessel never gets the followers, like one that cannot load them.
+    fleet.network.isolated.extend([3, 4]);
+    fleet.publish_rule_texts(&[FIRST_RULES, FOLLOWERS]);
+    fleet.submit_success(5, "anna");
+    fleet.wait_for_rule_alert(fleet.console, "takeover", TIMELY_MS);
 }
 
 #[test]
@@ -330,4 +419,137 @@ fn a_cut_off_vessel_follows_its_own_events_of_a_notice() {
         let alerts = fleet.find_rule_alerts(fleet.console, "takeover");
         BTreeSet::from_iter(alerts.iter().map(|(alert, _)| &alert.id)).len() == 2
     });
+}
+
+impl Fleet {
+    /// Makes `attester` log a failure for `user` at `origin` as the evidence of the spray `alert_id`.
+    fn attest_failure(
+        &mut self,
+        [attester, origin]: [HostIndex; 2],
+        alert_id: &str,
+        user: &str,
+        time_ms: i64,
+    ) {
+        let observation = self
+            .extract_action(origin, "failure", user, time_ms)
+            .remove(0);
+        let origin = self.get_identity(origin).clone();
+        let link = AlertLink {
+            alert_id,
+            node: &origin.name,
+            site: &origin.site_name,
+            is_satellite: false,
+            other_node: "other",
+        };
+        self.apply_input(attester, |mesh, _| {
+            let context = &mut mesh.context;
+            let spray = context.rules.find_rule("spray").unwrap();
+            let evidence = observation.to_alert_evidence(spray, link).unwrap();
+            let entry = crate::log::encode_observation(&evidence);
+            context.append_entries(context.identity.site, Stream::Evidence, [entry]);
+        });
+    }
+
+    /// Returns the last report of each verdict of `rule` at `host`, verified or not.
+    fn list_rule_outcomes(&self, host: HostIndex, rule: &str) -> Vec<(Alert, Vec<u8>)> {
+        let alerts = (self.hosts[host].outcomes.values()).filter_map(|outcome| match outcome {
+            VerdictOutcome::Accepted { alert, proof } => Some((alert.clone(), proof.clone())),
+            _ => None,
+        });
+        Vec::from_iter(alerts.filter(|(alert, _)| alert.rule == rule))
+    }
+}
+
+fn verify_export(proof: &[u8]) -> Alert {
+    verify_proof(Trust::new(AUTHORITY.trust_root().clone()), proof, None).unwrap()
+}
+
+#[test]
+fn invented_evidence_of_an_alert_verifies_no_alert() {
+    // The named alert does not exist; it lacks the event; or the event has another account.
+    for (is_named, offset_ms) in [(false, 0), (true, -1), (true, 0)] {
+        let mut fleet = Fleet::start_with_followers();
+        let time_ms = fleet.now.unix_ms + offset_ms;
+        fleet.submit_spray([0, 1, 2]);
+        let mut id = fleet
+            .wait_for_rule_alert(fleet.console, "spray", TIMELY_MS)
+            .id;
+        if !is_named {
+            id = hex::encode([7; 16]);
+        }
+        fleet.attest_failure([2, 1], &id, "victim", time_ms);
+        fleet.submit_success(2, "victim");
+        fleet.run_for(REPAIR_MS);
+        for host in [0, fleet.console] {
+            let alerts = fleet.list_rule_outcomes(host, "takeover");
+            assert!(!alerts.is_empty());
+            for (alert, proof) in alerts {
+                assert_eq!(alert.unverified_reason.as_deref(), Some(UNCONFIRMED_REASON));
+                assert!(!alert.evidence[0].verified && !verify_export(&proof).verified);
+            }
+            assert_eq!(fleet.find_rule_alerts(host, "hosts"), []);
+        }
+    }
+}
+
+#[test]
+fn a_followed_event_that_no_verdict_lists_is_confirmed_by_its_original() {
+    let mut fleet = Fleet::start_with_followers();
+    fleet.submit_spray([0, 1, 2]);
+    let id = fleet
+        .wait_for_rule_alert(fleet.console, "spray", TIMELY_MS)
+        .id;
+    // A decider whose verdict was lost had this event in its witness.
+    let time_ms = fleet.now.unix_ms;
+    fleet.submit_action(5, "failure", "dora", time_ms);
+    fleet.attest_failure([2, 5], &id, "dora", time_ms);
+    fleet.submit_success(2, "dora");
+    fleet.wait_for_rule_alert(fleet.console, "takeover", REPAIR_MS);
+    fleet.wait_for_rule_alert(fleet.console, "hosts", REPAIR_MS);
+    let (_, proof) = fleet.find_rule_alerts(fleet.console, "takeover").remove(0);
+    assert!(verify_export(&proof).verified);
+    let mut appendix = &proof[..];
+    Verdict::take(&mut appendix).unwrap();
+    assert!(!verify_export(&proof[..proof.len() - appendix.len()]).verified);
+}
+
+#[test]
+fn a_restarted_console_confirms_the_evidence_of_an_earlier_sample() {
+    let mut fleet = Fleet::start(&SITES);
+    let [first_rules, _] = build_large_spray_rules(300);
+    fleet.publish_rule_texts(&[&first_rules, FOLLOWERS]);
+    fleet.submit_large_spray(&[0, 5], 300);
+    fleet.wait_for_rule_alert(fleet.console, "spray", REPAIR_MS);
+    fleet.restart_host(fleet.console);
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_success(1, "user-200");
+    fleet.wait_for_rule_alert(fleet.console, "takeover", REPAIR_MS);
+    let (_, proof) = fleet.find_rule_alerts(fleet.console, "takeover").remove(0);
+    assert!(verify_export(&proof).verified);
+}
+
+#[test]
+fn the_evidence_of_an_alert_with_a_voided_source_verifies_no_alert() {
+    let mut fleet = Fleet::start_with_followers();
+    let rules = fleet.get_mesh(0).get_rules().clone();
+    let key = rules
+        .find_rule("spray")
+        .unwrap()
+        .build_key(&["203.0.113.9"]);
+    let first_name = fleet.get_mesh(0).get_owners(&key.unwrap()).site_deciders[0].clone();
+    let source = usize::from(fleet.get_identity(0).name == first_name);
+    fleet.submit_spray([2, source, 2]);
+    fleet.run_for(TIMELY_MS);
+    let command = build_revocation(fleet.get_identity(source), false);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_success(2, "anna");
+    fleet.run_for(REPAIR_MS);
+    let alerts = fleet.list_rule_outcomes(fleet.console, "takeover");
+    assert!(!alerts.is_empty());
+    assert!(
+        alerts
+            .iter()
+            .all(|(alert, _)| alert.revoked && !alert.verified)
+    );
 }

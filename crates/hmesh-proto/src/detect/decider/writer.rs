@@ -15,7 +15,7 @@ use crate::detect::alert_evidence::log_decided_evidence;
 use crate::detect::replicas::Replicas;
 use crate::encoding::encode;
 use crate::fleet::ring::RingOwner;
-use crate::log::{Proof, Stream};
+use crate::log::{Proof, Stream, decode_observation};
 use crate::wire::Message;
 
 /// A larger proof is replaced by a sample; this one takes 1.5 s of a 64 kbit/s link.
@@ -75,6 +75,15 @@ impl Decider {
     ) -> VerdictBody {
         let (rule, witness) = (&proving.rule, &proving.witness);
         let facts = witness.facts.iter();
+        // The evidence of an alert also involves the site that acknowledged its event.
+        let linked_sites = (proving.proof.iter_entries()).filter_map(|(_, entry)| {
+            Some(SiteId::from_name(
+                decode_observation(entry)?.get_alert_link()?.site,
+            ))
+        });
+        let sites = (facts.clone().map(|fact| SiteId(fact.source.site)))
+            .chain(linked_sites)
+            .collect();
         let proof = limit_proof_size(std::mem::take(&mut proving.proof), &mut context.logs.trust);
         let changed_ms =
             (rule.definition().changed_ms).filter(|time_ms| witness.time_ms < *time_ms);
@@ -87,9 +96,9 @@ impl Decider {
             score: witness.score,
             detected_ms: context.unix_ms,
             fact_count: witness.facts.len() as u64,
-            oldest_ms: (facts.clone().map(|fact| fact.contribution.time_ms))
+            oldest_ms: (facts.map(|fact| fact.contribution.time_ms))
                 .fold(witness.time_ms, i64::min),
-            sites: facts.map(|fact| SiteId(fact.source.site)).collect(),
+            sites,
             delays_seconds: (proof.iter_event_times())
                 .map(|event| match tier {
                     Tier::Site => replicas.get_delay_seconds(context, event),

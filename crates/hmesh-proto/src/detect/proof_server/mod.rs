@@ -1,5 +1,6 @@
 //! A holder's answers to the proof requests of ring owners and consoles.
 
+pub mod pages;
 mod scan;
 
 use hmesh_api::{ConnectionId, MAX_MESSAGE_BYTES};

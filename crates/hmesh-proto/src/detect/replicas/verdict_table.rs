@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hmesh_api::{ConnectionId, ReportPause};
-use hmesh_correlate::Episode;
-use hmesh_identity::SiteId;
+use hmesh_correlate::{Episode, PARTITION_COUNT};
+use hmesh_identity::{Role, SiteId};
 use hmesh_verdict::{Verdict, VerdictHeader, is_finding};
 use smallvec::SmallVec;
 
@@ -41,6 +41,8 @@ pub struct VerdictTable {
     submitted: Coverage,
     committed: Coverage,
     logged: BTreeMap<EpisodeKey, Listing>,
+    /// Whether this is a console that lists its verdicts.
+    lists_every_site: bool,
     /// The positions in `logged`.
     listed: Coverage,
     /// The latest verdicts from feeds that carry only a sample.
@@ -94,6 +96,20 @@ impl VerdictTable {
     /// Whether the table has all stored verdicts of `site`.
     pub fn is_listed(&self, site: SiteId) -> bool {
         self.unlisted.iter_site(site).next().is_none()
+    }
+
+    /// Makes a console, which has no replicas, list its verdicts from now on.
+    pub fn list_every_site(&mut self, context: &Context) {
+        if context.identity.role == Role::Console
+            && !std::mem::replace(&mut self.lists_every_site, true)
+        {
+            let held = context.logs.held.iter();
+            (self.unlisted).extend(held.filter(|(log, _)| log.stream.is_verdict()));
+        }
+    }
+
+    pub fn has_unlisted(&self) -> bool {
+        !self.unlisted.is_empty()
     }
 
     fn is_logged(&self, site: SiteId, episode: &EpisodeKey) -> bool {
@@ -189,11 +205,23 @@ impl VerdictTable {
 impl Replicas {
     /// Adds the verdict `entry` to the table, and returns its episode if it is an alert.
     pub fn list_verdict(&mut self, position: Position, entry: &[u8]) -> Option<Episode> {
-        self.sites.get(&position.log.site)?;
+        if !self.verdicts.lists_every_site {
+            self.sites.get(&position.log.site)?;
+        }
         let episode = VerdictHeader::decode(entry)?.into_episode();
         let is_finding = is_finding(entry);
         self.verdicts.insert_logged(&episode, position, is_finding);
         (!is_finding).then_some(episode)
+    }
+
+    /// Returns the verdicts of the alert `id`. It may lack some while [`VerdictTable::has_unlisted`] holds.
+    pub fn find_alert_verdicts(&mut self, context: &Context, id: EpisodeId) -> Vec<Position> {
+        let table = &mut self.verdicts;
+        table.list_every_site(context);
+        (0..PARTITION_COUNT)
+            .filter_map(|partition| table.logged.get(&(partition, id)))
+            .flat_map(|listing| listing.positions.iter().copied())
+            .collect()
     }
 
     /// Lists one slice of stored verdicts. Returns whether there were any.
@@ -210,11 +238,6 @@ impl Replicas {
         has_work
     }
 
-    fn accepts_notices(&self, context: &Context, site: SiteId) -> bool {
-        self.sites.contains_key(&site)
-            && (context.directory.is_vessel(site) || context.is_own_site(site))
-    }
-
     /// Tells which of `episodes` have a verdict in the logs of `site`, if this node knows those logs.
     pub fn handle_notice_query(
         &self,
@@ -222,10 +245,7 @@ impl Replicas {
         (site, connection): (SiteId, ConnectionId),
         episodes: Vec<EpisodeKey>,
     ) {
-        if self.accepts_notices(context, site)
-            && self.sites[&site].is_synchronized
-            && self.is_serving(site)
-        {
+        if self.is_serving(site) && self.sites[&site].is_synchronized {
             let episodes = (episodes.into_iter())
                 .map(|episode| (episode, self.verdicts.is_logged(site, &episode)))
                 .collect();
@@ -244,7 +264,7 @@ impl Replicas {
         let episode = verdict.body.get_episode();
         let is_known =
             (self.verdicts).is_logged(site, &(episode.key.get_partition(), episode.get_id()));
-        if !is_known && self.accepts_notices(context, site) {
+        if !is_known && self.sites.contains_key(&site) {
             context.append_entries(site, Stream::Notice, [bytes]);
         }
     }

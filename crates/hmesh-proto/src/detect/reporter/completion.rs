@@ -3,25 +3,24 @@
 //!
 //! Missing evidence is no proof of forgery, since a disk may have been lost. So a verdict that
 //! cannot be completed stays listed as unverified, and is tried again at growing intervals.
+//!
+//! It fetches the original of a followed event in the same way, and keeps the recent results for the
+//! alerts that follow them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hmesh_correlate::Source;
 use hmesh_identity::SiteId;
-use hmesh_verdict::{CheckedVerdict, MAX_EXPORTED_BYTES, encode_rule};
+use hmesh_verdict::{CheckedVerdict, MAX_EXPORTED_BYTES};
 
-use super::{Reporter, emit_alert};
+use super::Reporter;
 use crate::context::Context;
-use crate::detect::proof_server::{FULL_PAGE_BYTES, MAX_PAGE_FACTS};
+use crate::detect::proof_server::pages::{PAGE_TIMEOUT_MS, PageCursor};
 use crate::detect::replicas::Replicas;
-use crate::encoding::{encode, encode_into};
+use crate::encoding::encode;
 use crate::log::{MAX_ENTRY_BYTES, Position, Proof, ProvenFact};
 use crate::site::replication::Replicator;
-use crate::wire::{Message, ProofQuery, Purpose};
+use crate::wire::{Message, Purpose};
 
-/// Checking a page takes about 10 ms.
-const PAGE_FACTS: usize = 256;
-const PAGE_TIMEOUT_MS: i64 = 10_000;
 /// The timeout of a page for which a holder reads its logs, after those of the other jobs.
 const SCAN_TIMEOUT_MS: i64 = 60_000;
 /// A job mostly waits: it takes one round trip for each site.
@@ -34,60 +33,125 @@ const FIRST_ATTEMPT_MS: i64 = 10_000;
 /// The last of these attempts comes after about two weeks.
 const MAX_ATTEMPTS: u32 = 17;
 
-struct CompletionJob {
+/// Older results are dropped beyond this size, except for the newest [`CONCURRENT_JOBS`].
+const MAX_FETCHED_BYTES: usize = 32 << 20;
+const MEMORY_BYTES_PER_FACT: usize = 400;
+/// The exported proof of an alert omits larger pages of a verdict that it follows.
+pub const MAX_ATTACHED_PAGE_BYTES: usize = 1 << 20;
+
+/// What is fetched for the verdict at a position.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Target {
+    /// The rest of its sample.
+    Sample(Position),
+    /// The facts of its key at this time.
+    Event(Position, i64),
+}
+
+impl Target {
+    fn get_position(self) -> Position {
+        let (Target::Sample(position) | Target::Event(position, _)) = self;
+        position
+    }
+}
+
+/// A complete verdict with the facts that have been fetched for it.
+struct Fetched {
     position: Position,
+    verdict: CheckedVerdict,
+    pages: Proof,
+    page_bytes: usize,
+    /// Whether the alert lists only the verdict's own facts.
+    lists_sample: bool,
+}
+
+impl Fetched {
+    /// Drops what only the verdict's own alert needs.
+    fn shrink(&mut self) {
+        self.verdict.facts.truncate(MAX_LISTED_FACTS);
+        self.verdict.other_facts.truncate(MAX_LISTED_FACTS);
+        if self.page_bytes > MAX_ATTACHED_PAGE_BYTES {
+            (self.pages, self.page_bytes) = (Proof::default(), 0);
+        }
+    }
+
+    fn count_bytes(&self) -> usize {
+        let fact_count = self.verdict.facts.len() + self.verdict.other_facts.len();
+        self.page_bytes + fact_count * MEMORY_BYTES_PER_FACT
+    }
+}
+
+struct CompletionJob {
+    target: Target,
     attempt: u32,
     verdict: CheckedVerdict,
     facts: Vec<ProvenFact>,
     /// The proof of `facts`, while it is small enough to export.
     pages: Option<Proof>,
-    /// An upper bound of the size of the exported proof.
-    export_bytes: usize,
+    /// An upper bound of the size of `pages`.
+    page_bytes: usize,
     /// The sites still to fetch; the last is in progress.
     sites: Vec<SiteId>,
-    /// The time and the source of the oldest fact so far of the site in progress.
-    oldest_fact: Option<(i64, Source)>,
-    page_limit: usize,
+    cursor: PageCursor,
     request_id: u64,
     deadline_ms: i64,
+}
+
+fn build_cursor(
+    CheckedVerdict { body, .. }: &CheckedVerdict,
+    target: Target,
+    attempt: u32,
+) -> PageCursor {
+    // Only the first attempt relies on the decider's period.
+    PageCursor::new(match (target, attempt) {
+        (Target::Event(_, time_ms), _) => time_ms..time_ms + 1,
+        (_, 0) => body.oldest_ms..body.time_ms + 1,
+        _ => body.time_ms.saturating_sub(body.rule.horizon_ms())..body.time_ms + 1,
+    })
 }
 
 impl CompletionJob {
     fn finish_site(&mut self) {
         self.sites.pop();
-        (self.oldest_fact, self.page_limit) = (None, PAGE_FACTS);
+        self.cursor = build_cursor(&self.verdict, self.target, self.attempt);
     }
 }
 
 #[derive(Default)]
 pub struct Completions {
-    /// The due time, position and attempt number of each waiting verdict, by level.
-    waiting: BTreeMap<u8, BTreeSet<(i64, Position, u32)>>,
+    /// The due time and attempt number of each waiting target, by level.
+    waiting: BTreeMap<u8, BTreeSet<(i64, Target, u32)>>,
+    /// The waiting and running targets, with whether each is still needed.
+    pending: BTreeMap<Target, bool>,
     jobs: Vec<CompletionJob>,
+    /// The oldest is first.
+    fetched: VecDeque<Fetched>,
 }
 
 impl Completions {
     pub fn add_verdict(&mut self, verdict: &CheckedVerdict, position: Position, clock_ms: i64) {
-        self.schedule_attempt(verdict, position, 0, clock_ms);
+        let (level, target) = (verdict.body.build_header().level, Target::Sample(position));
+        self.pending.insert(target, true);
+        (self.waiting.entry(level).or_default()).insert((clock_ms + FIRST_ATTEMPT_MS, target, 0));
     }
 
-    fn schedule_attempt(
-        &mut self,
-        verdict: &CheckedVerdict,
-        position: Position,
-        attempt: u32,
-        clock_ms: i64,
-    ) {
-        if attempt < MAX_ATTEMPTS {
-            self.waiting
-                .entry(verdict.body.build_header().level)
-                .or_default()
-                .insert((clock_ms + (FIRST_ATTEMPT_MS << attempt), position, attempt));
+    /// Fetches `target` now, unless an attempt is scheduled.
+    pub fn request_target(&mut self, level: u8, target: Target, clock_ms: i64) {
+        if self.pending.insert(target, true).is_none() {
+            (self.waiting.entry(level).or_default()).insert((clock_ms, target, 0));
         }
     }
 
-    /// Removes a due verdict of the highest level.
-    fn pop_due(&mut self, clock_ms: i64) -> Option<(i64, Position, u32)> {
+    fn schedule_retry(&mut self, job: &CompletionJob, clock_ms: i64) {
+        let (level, attempt) = (job.verdict.body.build_header().level, job.attempt + 1);
+        if attempt < MAX_ATTEMPTS {
+            let due_ms = clock_ms + (FIRST_ATTEMPT_MS << attempt);
+            (self.waiting.entry(level).or_default()).insert((due_ms, job.target, attempt));
+        }
+    }
+
+    /// Removes a due target of the highest level.
+    fn pop_due(&mut self, clock_ms: i64) -> Option<(i64, Target, u32)> {
         (self.waiting.values_mut())
             .rfind(|queue| {
                 queue
@@ -95,6 +159,60 @@ impl Completions {
                     .is_some_and(|(due_ms, ..)| *due_ms <= clock_ms)
             })?
             .pop_first()
+    }
+
+    fn find_fetched(&self, position: Position) -> Option<&Fetched> {
+        (self.fetched.iter()).rfind(|fetched| fetched.position == position)
+    }
+
+    /// Returns the valid verdict at `position`, with what has recently been fetched for it.
+    pub fn load_verdict(
+        &self,
+        context: &mut Context,
+        position: Position,
+    ) -> Option<CheckedVerdict> {
+        if context.logs.is_invalid_or_revoked(position) {
+            return None;
+        } else if let Some(fetched) = self.find_fetched(position) {
+            return Some(fetched.verdict.clone());
+        }
+        let bytes = context.logs.read_entry(position)?;
+        context.check_alert_or_finding(&bytes).ok()
+    }
+
+    /// Returns the proof of what [`Self::load_verdict`] adds, or an empty one if that exceeds `max_bytes`.
+    pub fn get_pages(&self, position: Position, max_bytes: usize) -> Proof {
+        (self.find_fetched(position))
+            .filter(|fetched| fetched.page_bytes <= max_bytes)
+            .map_or_else(Proof::default, |fetched| fetched.pages.clone())
+    }
+
+    pub fn lists_sample(&self, position: Position) -> bool {
+        (self.find_fetched(position)).is_some_and(|fetched| fetched.lists_sample)
+    }
+
+    fn take_fetched(&mut self, position: Position) -> Option<Fetched> {
+        let index = (self.fetched.iter()).rposition(|fetched| fetched.position == position)?;
+        self.fetched.remove(index)
+    }
+
+    pub fn remove_fetched(&mut self, position: Position) {
+        self.take_fetched(position);
+    }
+
+    pub fn forget_fetched(&mut self) {
+        self.fetched.clear();
+    }
+
+    fn insert_fetched(&mut self, fetched: Fetched) {
+        self.fetched.push_back(fetched);
+        let mut total_bytes: usize = self.fetched.iter().map(Fetched::count_bytes).sum();
+        while total_bytes > MAX_FETCHED_BYTES && self.fetched.len() > CONCURRENT_JOBS {
+            total_bytes -= self
+                .fetched
+                .pop_front()
+                .map_or(0, |oldest| oldest.count_bytes());
+        }
     }
 }
 
@@ -113,24 +231,27 @@ impl Reporter {
         replicas: &mut Replicas,
         replicator: &Replicator,
     ) {
+        // An alert must not wait for this when it first follows another.
+        if (context.rules.rules().iter()).any(|rule| rule.lists_alert_evidence()) {
+            replicas.verdicts.list_every_site(context);
+        }
         let expired: Vec<CompletionJob> = self
             .completions
             .jobs
             .extract_if(.., |job| job.deadline_ms <= context.clock_ms)
             .collect();
         for job in expired {
-            self.completions.schedule_attempt(
-                &job.verdict,
-                job.position,
-                job.attempt + 1,
-                context.clock_ms,
-            );
+            self.completions.schedule_retry(&job, context.clock_ms);
         }
         while self.completions.jobs.len() < CONCURRENT_JOBS
-            && let Some((_, position, attempt)) = self.completions.pop_due(context.clock_ms)
+            && let Some((_, target, attempt)) = self.completions.pop_due(context.clock_ms)
         {
-            let bytes = context.logs.read_entry(position).unwrap_or_default();
-            let Ok(verdict) = context.check_alert_or_finding(&bytes) else {
+            let is_needed = self.completions.pending.get(&target) == Some(&true);
+            let bytes = is_needed.then(|| context.logs.read_entry(target.get_position()));
+            let Some(Ok(verdict)) =
+                (bytes.flatten()).map(|bytes| context.check_alert_or_finding(&bytes))
+            else {
+                self.completions.pending.remove(&target);
                 continue;
             };
             // Only the first attempt relies on the decider's list of sites.
@@ -143,14 +264,13 @@ impl Reporter {
                 replicas,
                 replicator,
                 CompletionJob {
-                    position,
+                    target,
                     attempt,
                     facts: Vec::new(),
                     pages: Some(Proof::default()),
                     sites,
-                    export_bytes: MAX_ENTRY_BYTES,
-                    oldest_fact: None,
-                    page_limit: PAGE_FACTS,
+                    page_bytes: 0,
+                    cursor: build_cursor(&verdict, target, attempt),
                     request_id: 0,
                     deadline_ms: 0,
                     verdict,
@@ -181,34 +301,15 @@ impl Reporter {
         };
         let holders = find_holders(site);
         let connection = holders[job.attempt as usize % holders.len()];
-        let oldest_ms = match job.attempt {
-            0 => body.oldest_ms,
-            _ => body.time_ms.saturating_sub(body.rule.horizon_ms()),
-        };
         job.request_id = context.allocate_id();
-        let (newest_ms, end_source) = job.oldest_fact.unzip();
-        let (key, limit) = (body.key.clone(), job.page_limit);
-        let times_ms = oldest_ms..newest_ms.unwrap_or(body.time_ms) + 1;
         // The first attempt uses the index, since a holder may still have the former pack.
-        let query = if job.attempt > 0 && has_former_rule(context, &job.verdict) {
-            job.deadline_ms = context.clock_ms + SCAN_TIMEOUT_MS;
-            let rule = encode_rule(&body.rule).into();
-            ProofQuery::FormerKey {
-                rule,
-                key,
-                times_ms,
-                end_source,
-                limit,
-            }
-        } else {
-            job.deadline_ms = context.clock_ms + PAGE_TIMEOUT_MS;
-            ProofQuery::Key {
-                key,
-                times_ms,
-                end_source,
-                limit,
-            }
-        };
+        let (former_rule, timeout_ms) =
+            match job.attempt > 0 && has_former_rule(context, &job.verdict) {
+                true => (Some(&body.rule), SCAN_TIMEOUT_MS),
+                false => (None, PAGE_TIMEOUT_MS),
+            };
+        job.deadline_ms = context.clock_ms + timeout_ms;
+        let query = job.cursor.build_query(&body.key, former_rule);
         let id = job.request_id;
         context
             .links
@@ -222,25 +323,42 @@ impl Reporter {
         replicas: &mut Replicas,
         mut job: CompletionJob,
     ) {
-        let sample_count = job.verdict.facts.len();
-        let is_listed = job.facts.len() <= MAX_LISTED_FACTS;
-        job.verdict.add_facts(job.facts);
-        let bytes = context.logs.read_entry(job.position);
-        let Some(mut bytes) = bytes.filter(|_| job.verdict.is_complete) else {
-            return self.completions.schedule_attempt(
-                &job.verdict,
-                job.position,
-                job.attempt + 1,
-                context.clock_ms,
-            );
-        };
-        if let Some(pages) = job.pages {
-            encode_into(&pages, &mut bytes);
+        let (position, completions) = (job.target.get_position(), &mut self.completions);
+        let mut fetched = completions.take_fetched(position).unwrap_or(Fetched {
+            position,
+            verdict: job.verdict.clone(),
+            pages: Proof::default(),
+            page_bytes: 0,
+            lists_sample: job.facts.len() > MAX_LISTED_FACTS,
+        });
+        fetched.verdict.add_facts(std::mem::take(&mut job.facts));
+        if let Some(pages) = job.pages.take() {
+            fetched.pages.merge(pages);
+            fetched.page_bytes += job.page_bytes;
         }
-        if !is_listed {
-            job.verdict.facts.truncate(sample_count);
+        completions.schedule_retry(&job, context.clock_ms);
+        if !fetched.verdict.is_complete {
+            return;
         }
-        emit_alert(context, replicas, job.position, &job.verdict, bytes);
+        // A follower that still lacks something requests it again.
+        completions.pending.insert(job.target, false);
+        (self.followers).wake_followers(fetched.verdict.body.get_episode().get_id());
+        let verdict = matches!(job.target, Target::Sample(_)).then(|| fetched.verdict.clone());
+        completions.insert_fetched(fetched);
+        if let Some(verdict) = verdict
+            && let Some(bytes) = context.logs.read_entry(position)
+        {
+            let needs_confirmation = !verdict.is_confirmed;
+            self.emit_alert(context, replicas, (position, bytes), verdict);
+            if let Some(fetched) = self
+                .completions
+                .fetched
+                .back_mut()
+                .filter(|_| !needs_confirmation)
+            {
+                fetched.shrink();
+            }
+        }
     }
 
     pub fn handle_page(
@@ -259,34 +377,20 @@ impl Reporter {
         else {
             return;
         };
-        let body = &job.verdict.body;
-        let mut page = proof
-            .verify(&mut context.logs.trust, &body.rule)
-            .unwrap_or_default();
-        let get_order =
-            |proven: &ProvenFact| (proven.fact.contribution.time_ms, proven.fact.source);
-        page.retain(|proven| {
-            proven.fact.contribution.key == body.key
-                && proven.fact.contribution.time_ms <= body.time_ms
-                && job.oldest_fact.is_none_or(|end| get_order(proven) < end)
-        });
-        let is_full =
-            page.len() * 2 >= job.page_limit || proof.count_entry_bytes() >= FULL_PAGE_BYTES;
-        match page.iter().map(get_order).min().filter(|_| is_full) {
-            Some(oldest) => {
-                // For every page, a holder reads the whole millisecond in which it starts.
-                if (job.oldest_fact.replace(oldest)).is_some_and(|former| former.0 == oldest.0) {
-                    job.page_limit = MAX_PAGE_FACTS.min(2 * job.page_limit);
-                }
-            }
-            None => job.finish_site(),
+        let mut page = job.cursor.accept_page(context, &job.verdict.body, proof);
+        if job.cursor.is_finished() {
+            job.finish_site();
         }
         if let Some(pages) = job.pages.as_mut().filter(|_| !page.is_empty()) {
-            job.export_bytes += encode(proof).len();
+            job.page_bytes += encode(proof).len();
             pages.merge(proof.clone());
         }
-        job.pages.take_if(|_| job.export_bytes > MAX_EXPORTED_BYTES);
-        if job.facts.len() + page.len() > MAX_LISTED_FACTS {
+        job.pages
+            .take_if(|_| job.page_bytes > MAX_EXPORTED_BYTES - MAX_ENTRY_BYTES);
+        if job.facts.len() + page.len() > MAX_LISTED_FACTS
+            && matches!(job.target, Target::Sample(_))
+            && !job.verdict.body.rule.lists_alert_evidence()
+        {
             // The alert will show only the sample.
             page.iter_mut().for_each(|proven| proven.observation = None);
         }

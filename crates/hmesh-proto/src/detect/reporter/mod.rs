@@ -1,22 +1,24 @@
 //! Checking stored verdicts, and reporting them to the driver as alerts.
 
 mod completion;
+mod followed;
 mod recheck_schedule;
 mod single_source;
 
-use hmesh_api::Output;
+use hmesh_api::{Output, ReportPause};
 use hmesh_identity::{NodeId, Role, SiteId};
 use hmesh_verdict::alert::VerdictOutcome;
-use hmesh_verdict::{CheckedVerdict, Verdict, has_later_version};
+use hmesh_verdict::{CheckedVerdict, Verdict, build_export, has_later_version};
 
-use self::completion::Completions;
+use self::completion::{Completions, Target};
+use self::followed::{Confirmation, Followers};
 use self::single_source::SourceChecks;
 use crate::context::{Context, ReportQueue};
 use crate::detect::decider::{Decider, Tier};
 use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::ring::RingOwner;
-use crate::log::{LogId, Position, Stream};
+use crate::log::{Coverage, LogId, Position, Stream};
 
 /// Checking this many takes about 3 ms.
 const REPORTED_PER_SLICE: usize = 6;
@@ -24,6 +26,7 @@ const REPORTED_PER_SLICE: usize = 6;
 #[derive(Default)]
 pub struct Reporter {
     completions: Completions,
+    followers: Followers,
     source_checks: SourceChecks,
 }
 
@@ -51,7 +54,7 @@ fn may_cite_revoked_key(context: &mut Context, bytes: &[u8]) -> bool {
             .is_ok_and(|verdict| verdict.cites_revoked_key(&mut context.logs.trust))
 }
 
-fn emit_alert(
+fn send_outcome(
     context: &mut Context,
     replicas: &mut Replicas,
     position: Position,
@@ -65,8 +68,8 @@ fn emit_alert(
         replicas.verdicts.await_rule(position);
     }
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
-    alert.revoked =
-        (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));
+    alert.revoked = verdict.follows_revoked_evidence
+        || (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));
     let outcome = match alert.finding {
         true => VerdictOutcome::Finding {
             finding: alert,
@@ -81,6 +84,67 @@ fn emit_alert(
 }
 
 impl Reporter {
+    /// Reports the alert of `verdict`, with what has been fetched for it and what it follows.
+    fn emit_alert(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        (position, bytes): (Position, Vec<u8>),
+        mut verdict: CheckedVerdict,
+    ) {
+        let mut confirmation = Confirmation::new(&self.completions);
+        confirmation.confirm_verdict(context, replicas, &mut verdict, 0);
+        let pages = self.completions.get_pages(position, usize::MAX);
+        let proof = build_export(bytes, &pages, &confirmation.build_proof_parts(context));
+        if !verdict.is_confirmed {
+            (self.followers).add_verdict(context, position, confirmation.iter_alert_ids());
+            if replicas.verdicts.has_unlisted() {
+                self.followers.due.insert_position(position);
+            } else if context.identity.role == Role::Console {
+                for (level, target) in confirmation.targets {
+                    (self.completions).request_target(level, target, context.clock_ms);
+                }
+            }
+        }
+        if self.completions.lists_sample(position) {
+            let sample = verdict.body.proof.iter_entries();
+            let sample = Coverage::from_iter(
+                sample
+                    .map(|(position, _)| (position.log, position.sequence..position.sequence + 1)),
+            );
+            (verdict.facts).retain(|proven| sample.contains(proven.fact.source.into()));
+        }
+        send_outcome(context, replicas, position, &verdict, proof);
+    }
+
+    /// Checks one slice of the alerts whose followed verdicts have changed. Returns whether there were any.
+    pub fn recheck_followers(&mut self, context: &mut Context, replicas: &mut Replicas) -> bool {
+        if replicas.verdicts.has_unlisted() || replicas.verdicts.pause != ReportPause::None {
+            return false;
+        }
+        let due = std::iter::from_fn(|| self.followers.due.pop_position());
+        let positions = Vec::from_iter(due.take(REPORTED_PER_SLICE));
+        for &position in &positions {
+            if let Some(verdict) = self.completions.load_verdict(context, position)
+                && let Some(bytes) = context.logs.read_entry(position)
+            {
+                // The rest of its own sample may have been dropped meanwhile.
+                if !verdict.is_complete && context.identity.role == Role::Console {
+                    let (level, target) =
+                        (verdict.body.build_header().level, Target::Sample(position));
+                    (self.completions).request_target(level, target, context.clock_ms);
+                }
+                self.emit_alert(context, replicas, (position, bytes), verdict);
+            }
+        }
+        !positions.is_empty()
+    }
+
+    /// Forgets the fetched facts, because a revocation may have voided some.
+    pub fn handle_revocation(&mut self) {
+        self.completions.forget_fetched();
+    }
+
     /// Checks and reports one slice of verdicts. Returns whether there were any.
     pub fn report_verdicts(
         &mut self,
@@ -165,7 +229,9 @@ impl Reporter {
                 if context.identity.role == Role::Console && !verdict.body.is_finding {
                     (self.source_checks).add_verdict(&verdict, position, context.clock_ms);
                 }
-                emit_alert(context, replicas, position, &verdict, bytes);
+                (self.followers).wake_followers(verdict.body.get_episode().get_id());
+                self.completions.remove_fetched(position);
+                self.emit_alert(context, replicas, (position, bytes), verdict);
             }
             Err(reason) => {
                 context.count_drop("verdict_false");

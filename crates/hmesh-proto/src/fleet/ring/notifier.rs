@@ -2,12 +2,14 @@
 //!
 //! A decider sends each notice once. The first holder of the decider's site later asks a holder of
 //! every vessel in the verdict whether it has logged the episode, until it has. A verdict that this
-//! site cannot sync, and so cannot serve, goes to the shore sites in it as well. The first holder of
+//! site cannot sync, and so cannot serve, goes to the shore sites in it as well. So does one that a rule
+//! follows, because a site needs its events for its site-local entities. The first holder of
 //! a vessel does the same with its notices, since one of them may be all that is left of a verdict.
 
 use std::collections::BTreeMap;
 
 use hmesh_api::ConnectionId;
+use hmesh_correlate::RuleId;
 use hmesh_identity::SiteId;
 use hmesh_verdict::Verdict;
 
@@ -28,12 +30,17 @@ const MAX_UNCONFIRMED: usize = 4096;
 pub struct Notifier {
     /// The verdicts whose notices are confirmed or in `unconfirmed`.
     visited: Coverage,
-    /// For each recipient and episode, the verdict and the time of the next query.
-    unconfirmed: BTreeMap<(SiteId, EpisodeKey), (Position, i64)>,
+    /// For each recipient and episode, the verdict, its rule and the time of the next query.
+    unconfirmed: BTreeMap<(SiteId, EpisodeKey), (Position, RuleId, i64)>,
     next_pass_ms: i64,
 }
 
 impl Notifier {
+    /// Visits every verdict again, because a new pack may follow its rule.
+    pub fn restart_visits(&mut self) {
+        self.visited = Coverage::default();
+    }
+
     pub fn reconcile_notices(
         &mut self,
         context: &mut Context,
@@ -51,13 +58,14 @@ impl Notifier {
         self.visit_verdicts(context, replicas);
         let mut queries = BTreeMap::<SiteId, Vec<EpisodeKey>>::new();
         self.unconfirmed
-            .retain(|(site, episode), (position, due_ms)| {
+            .retain(|(site, episode), (position, rule, due_ms)| {
                 if *due_ms > context.clock_ms {
                     return true;
                 }
                 *due_ms = context.clock_ms + QUERY_INTERVAL_MS;
-                let is_needed =
-                    context.directory.is_vessel(*site) || context.durability.is_unsynced(*position);
+                let is_needed = context.directory.is_vessel(*site)
+                    || context.rules.is_followed(*rule)
+                    || context.durability.is_unsynced(*position);
                 if is_needed {
                     queries.entry(*site).or_default().push(*episode);
                 }
@@ -104,7 +112,7 @@ impl Notifier {
             {
                 if context.directory.is_certified(site) {
                     let due_ms = context.clock_ms + QUERY_INTERVAL_MS;
-                    self.unconfirmed.insert((site, episode), (position, due_ms));
+                    (self.unconfirmed).insert((site, episode), (position, body.key.rule, due_ms));
                 }
             }
         }
@@ -118,7 +126,7 @@ impl Notifier {
         episodes: Vec<(EpisodeKey, bool)>,
     ) {
         for (episode, is_logged) in episodes {
-            let Some((position, _)) = self.unconfirmed.get(&(site, episode)) else {
+            let Some((position, ..)) = self.unconfirmed.get(&(site, episode)) else {
                 continue;
             };
             let verdict = (!is_logged).then(|| context.logs.read_entry(*position));

@@ -1,6 +1,6 @@
 //! Releases 0.3.0 and 0.3.2 wrote the files in this directory, with the harness's keys. Never rewrite them.
 
-use hmesh_verdict::Verdict;
+use hmesh_verdict::{UNCONFIRMED_REASON, Verdict};
 
 use super::AUTHORITY;
 use crate::{Trust, verify_proof};
@@ -47,9 +47,10 @@ fn the_stored_evidence_of_an_alert_keeps_its_form_and_its_link() {
     let observation = hmesh_log::decode_observation(entry).unwrap();
     assert_eq!(hmesh_log::encode_observation(&observation), entry);
     let alert = verify_proof(Trust::new(AUTHORITY.trust_root().clone()), proof, None).unwrap();
+    // The proof lacks the followed verdict. Each other defect would give another reason.
     assert_eq!(
-        (&*alert.id, alert.unverified_reason),
-        ("ebd523c7bbc8fff819560342404d3544", None)
+        (&*alert.id, alert.unverified_reason.as_deref()),
+        ("ebd523c7bbc8fff819560342404d3544", Some(UNCONFIRMED_REASON))
     );
     let item = &alert.evidence[0];
     assert_eq!(item.evidence_of, ["0b09e036e703a36dcdc374c182f40292"]);

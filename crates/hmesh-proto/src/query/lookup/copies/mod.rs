@@ -78,12 +78,8 @@ pub struct CopyParts<'a> {
 impl CopyParts<'_> {
     /// Whether `site` is not known to run release 0.2, which ignores requests for copies.
     fn can_ask_site(&self, site: SiteId) -> bool {
-        let releases = self
-            .health_reports
-            .get(&site)
-            .map(|health| &health.releases);
         self.context.is_own_site(site)
-            || !(releases.into_iter().flatten()).any(|(release, _)| release.starts_with("0.2."))
+            || !(self.health_reports.get(&site)).is_some_and(Health::runs_release_0_2)
     }
 
     /// Returns the index of `site`, or with `None` that of the ring.
