@@ -22,6 +22,8 @@ pub(crate) struct Trace {
     pub held_stages: IndexSet,
     /// The number of entries evaluated, at every depth.
     cost: usize,
+    /// Whether a search for an allocation has exhausted its budget.
+    pub is_abandoned: bool,
 }
 
 /// The counter of one stage for one tuple of its `group-by` values.
@@ -313,6 +315,7 @@ impl Group {
             };
             let found = find_allocations(stage, entries, &matches, &contended, &test_condition);
             trace.cost += found.cost;
+            trace.is_abandoned |= found.is_abandoned;
             for (index, events) in found.event_sets {
                 let group = &contended_groups[index];
                 let child =

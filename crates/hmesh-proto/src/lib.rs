@@ -25,6 +25,7 @@
 //! | `detect::replicas` | the index of each held site; on a side without a complete holder, a partial one |
 //! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
 //! | `detect::alert_evidence` | from an alert to evidence, for `evidence-of` |
+//! | `detect::abandoned_searches` | reports the searches that have exhausted their budget |
 //! | `control` | operators' commands, and analysts' actions |
 //! | `query` | analysts' questions, deciders' requests for copies, and problems for operators; announcements between outputs |
 //! | `mesh` | [`Mesh`], which routes between all of them |

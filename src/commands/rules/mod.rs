@@ -121,9 +121,13 @@ fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
     check_pack_size(&published_sources)?;
     let pack = rules.pack();
     let mut warnings = pack.warnings().to_vec();
-    warnings.extend(rules.rules().iter().filter_map(|rule| {
-        Some(pack.build_correlation_error(rule.name(), rule.explain_unthinnable()?))
-    }));
+    for rule in rules.rules() {
+        let reasons = [rule.explain_unthinnable(), rule.explain_costly_search()];
+        warnings.extend(
+            (reasons.into_iter().flatten())
+                .map(|reason| pack.build_correlation_error(rule.name(), reason)),
+        );
+    }
     for warning in &warnings {
         println!("warning: {warning}");
     }

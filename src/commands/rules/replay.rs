@@ -288,6 +288,11 @@ fn find_witnesses(
             break;
         }
     }
+    for episode in engine.take_abandoned_episodes() {
+        if let Some(rule) = rules.get_rule(episode.key.rule) {
+            eprintln!("warning: {}", rule.describe_abandoned_episode(&episode));
+        }
+    }
     let alert_times_ms =
         BTreeMap::from_iter(alerts.keys().map(|(time_ms, episode)| (episode, *time_ms)));
     let mut findings = Witnesses::new();

@@ -194,6 +194,7 @@ function describeProblem({ kind, subject, value }) {
       archive_filling: `This archive will be full in ${duration}. Raise its disk budget.`,
       disk_small: `The disk budget holds only ${duration} of evidence, so the collector takes no role.`,
       withheld_deleted: `A new rule may miss attacks: this collector had no room for a flood's events of over ${duration} ago.`,
+      search_abandoned: `The rule ${name} may have missed an attack: too many of its events share a millisecond. The collector’s log names the entity.`,
       history_unavailable: `Other sites depend on this collector, whose disk budget holds only ${duration}.`,
       silent_source: `${name} has sent nothing for ${duration}.`,
       clock_skew: `The events of ${name} are ${duration} ${value > 0 ? "ahead" : "behind"}. Check its clock and time zone.`,

@@ -42,6 +42,8 @@ pub(crate) struct Allocations {
     pub event_sets: BTreeSet<(usize, Vec<u32>)>,
     /// The number of entries that were evaluated.
     pub cost: usize,
+    /// Whether a run counts as not matched only because the budget was spent.
+    pub is_abandoned: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -124,6 +126,7 @@ pub(crate) fn find_allocations(
         ranks: rank_events(entries),
         budget: BASE_BUDGET + BUDGET_PER_ENTRY * entries.len(),
         cost_limit: 0,
+        has_hit_limit: false,
         result: Allocations::default(),
     };
     let contended_inputs = BTreeSet::from_iter(contended.iter().map(|one| one.rule_match.input));
@@ -170,6 +173,8 @@ struct Search<'a> {
     ranks: BTreeMap<u32, EventRank>,
     budget: usize,
     cost_limit: usize,
+    /// Whether the search for the current run has stopped at `cost_limit`.
+    has_hit_limit: bool,
     result: Allocations,
 }
 
@@ -193,10 +198,11 @@ impl Search<'_> {
                 events: matches.map(|found| found.event as u32).collect(),
             }
         }));
-        self.cost_limit = self.result.cost + self.budget;
+        (self.cost_limit, self.has_hit_limit) = (self.result.cost + self.budget, false);
         let mut selected = Vec::new();
         let Some(allocated) = self.select_matches(&nested, excluded, &mut selected, &mut demands)
         else {
+            self.result.is_abandoned |= self.has_hit_limit;
             return false;
         };
         let plain_matches = (0..).zip(plain).map(|(event, input)| Match {
@@ -273,8 +279,9 @@ impl Search<'_> {
         }
     }
 
-    fn check_budget(&self) -> Option<()> {
-        (self.result.cost < self.cost_limit).then_some(())
+    fn check_budget(&mut self) -> Option<()> {
+        self.has_hit_limit = self.result.cost >= self.cost_limit;
+        (!self.has_hit_limit).then_some(())
     }
 
     /// Returns whether the union of `event_lists` meets `requirement`, unless the budget is spent.

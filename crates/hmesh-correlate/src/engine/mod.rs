@@ -4,6 +4,7 @@
 //! which never hide an episode. What passes both is a candidate, which [`search`] evaluates exactly
 //! from the index when the caller asks.
 
+mod abandoned;
 mod backfill;
 mod bounds;
 mod bulk;

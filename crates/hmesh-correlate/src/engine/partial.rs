@@ -226,6 +226,9 @@ impl Partial {
             } else if is_finished {
                 self.run_due_steps(plan, window, &mut sweep, window.end);
                 if self.earliest_insert_ms.is_none() {
+                    if sweep.evaluator.has_abandoned_search() {
+                        (reader.store.abandoned_episodes).record_episode(reader.key, window);
+                    }
                     let has_findings = reader.store.has_findings(reader.key.rule);
                     return Outcome::Absent(sweep.compute_shortfall(plan, window, has_findings));
                 }

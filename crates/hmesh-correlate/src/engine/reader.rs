@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Engine;
+use super::abandoned::AbandonedEpisodes;
 use super::scope::{FactClassifier, FactUse};
 use crate::encoding::serialize_value;
 use crate::evaluator::{KeyFact, has_several_nodes, split_by_time};
@@ -73,6 +74,7 @@ pub(super) struct FactStore {
     pub page_size: usize,
     /// The number of facts read so far, which is also the clock of work budgets.
     pub read_count: u64,
+    pub abandoned_episodes: AbandonedEpisodes,
 }
 
 fn identify_fact(terms: &TermTable, is_shared: bool, fact: &Fact) -> FactId {
@@ -135,6 +137,7 @@ impl FactStore {
             aliases: NodeAliases::default(),
             page_size,
             read_count: 0,
+            abandoned_episodes: AbandonedEpisodes::default(),
         }
     }
 

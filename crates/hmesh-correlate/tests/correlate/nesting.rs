@@ -1,5 +1,7 @@
 //! What an outer correlation counts of an inner one.
 
+use std::sync::Arc;
+
 use hmesh_correlate::*;
 use rand::prelude::*;
 
@@ -184,10 +186,8 @@ fn two_inner_counts_divide_a_millisecond_that_has_no_event_to_spare() {
     }
 }
 
-/// Bug N90.
-#[test]
-#[should_panic(expected = "the search misses the equal halves")]
-fn two_inner_sums_divide_a_millisecond_that_has_no_amount_to_spare() {
+/// Returns two ordered sums over one detection rule, and 40 simultaneous events that meet both exactly.
+fn build_exact_partition() -> (Arc<RuleSet>, Vec<Fact>) {
     let (_, mut random) = iterate_seeds(1).next().unwrap();
     let mut amounts = Vec::from_iter((0..38).map(|_| random.random_range(1..1u64 << 40)));
     let threshold = 20u64 << 40;
@@ -204,6 +204,32 @@ fn two_inner_sums_divide_a_millisecond_that_has_no_amount_to_spare() {
     let facts = Vec::from_iter((0..).zip(amounts).flat_map(|(node, amount)| {
         origins.acknowledge_event(node, START_MS, &format!(r#""kind":"a","amount":{amount}"#))
     }));
+    (rules, facts)
+}
+
+#[test]
+fn only_a_search_that_exhausts_its_budget_is_reported() {
+    let (rules, facts) = build_exact_partition();
+    let rule = rules.find_rule("main").unwrap();
+    assert!(
+        rule.explain_costly_search()
+            .unwrap()
+            .contains("both read `a`")
+    );
+    let episode = rule.get_episode(&facts[0].contribution.key, START_MS);
+    // The first 12 events meet no sum.
+    for (facts, expected_count) in [(&facts[..], 1), (&facts[..12], 0)] {
+        let mut engine = create_engine(&rules, facts);
+        engine.find_witness(&episode, &|_| true);
+        assert_eq!(engine.take_abandoned_episodes().len(), expected_count);
+    }
+}
+
+/// Bug N90.
+#[test]
+#[should_panic(expected = "the search misses the equal halves")]
+fn two_inner_sums_divide_a_millisecond_that_has_no_amount_to_spare() {
+    let (rules, facts) = build_exact_partition();
     let key = &facts[0].contribution.key;
     let reply = create_engine(&rules, &facts).get_score(key, START_MS, &|_| true);
     assert!(reply.score >= 1.0);

@@ -216,7 +216,7 @@ impl Mesh {
                 if self.reporter.has_request(RequestId(id), connection) =>
             {
                 let request = (RequestId(id), connection);
-                (self.reporter).handle_scanned_evidence(
+                (self.reporter).handle_evidence_page(
                     &mut self.context,
                     &self.replicator,
                     request,

@@ -24,6 +24,7 @@ use crate::config::MeshConfig;
 use crate::context::{Context, ReportQueue};
 use crate::control::Control;
 use crate::control::annotations::reconcile_annotations;
+use crate::detect::abandoned_searches::AbandonedSearches;
 use crate::detect::alert_evidence::EvidenceRepair;
 use crate::detect::decider::{Decider, Tier, get_engine};
 use crate::detect::proof_server::ProofServer;
@@ -103,6 +104,7 @@ pub struct Mesh {
     pub(crate) preview_relay: PreviewRelay,
     pub(crate) proof_server: ProofServer,
     pub(crate) evidence_repair: EvidenceRepair,
+    abandoned_searches: AbandonedSearches,
     pub(crate) decider: Decider,
     pub(crate) reporter: Reporter,
     pub(crate) retention: Retention,
@@ -167,6 +169,7 @@ impl Mesh {
             proof_server: ProofServer::default(),
             congestion: Congestion::default(),
             evidence_repair: EvidenceRepair::default(),
+            abandoned_searches: AbandonedSearches::default(),
             decider: Decider::default(),
             reporter: Reporter::default(),
             lookups: Lookups::default(),
@@ -615,6 +618,11 @@ impl Mesh {
                 let mut problems = self.retention.list_problems(&self.context);
                 problems.extend(self.origin.find_problem(&self.context));
                 problems.extend(self.copy_finder.list_problems(&self.context));
+                let site_engine = self.replicas.get_engine(&self.context.identity.site);
+                for engine in site_engine.into_iter().chain(self.ring.get_engine()) {
+                    (self.abandoned_searches).record_searches(&self.context, engine);
+                }
+                problems.extend(self.abandoned_searches.list_problems(&self.context));
                 problems.extend(self.diagnosis.iter_problems().cloned());
                 let is_root = select_parent(&self.context).is_none();
                 problems.extend(self.control.list_pending_renewals(&self.context, is_root));

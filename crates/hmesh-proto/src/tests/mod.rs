@@ -2,6 +2,7 @@
 //!
 //! A test of misbehaviour also shows that its honest variant raises the alert.
 
+mod abandoned_searches;
 mod alert_evidence;
 mod archives;
 mod arrivals;
@@ -137,6 +138,21 @@ impl Fleet {
                     .for_each(|piece| alter(recipient, piece));
             }
             true
+        });
+    }
+
+    /// Logs the events `event_ids` of `key` and `host_name` at `host`, like a flood that is not thinned.
+    fn log_unthinned_events(
+        &mut self,
+        host: HostIndex,
+        (key, host_name): (&Key, Option<&str>),
+        event_ids: std::ops::Range<u32>,
+    ) {
+        let events = build_named_events(key, host_name, event_ids);
+        self.apply_input(host, |mesh, _| {
+            let entries = events.iter().map(crate::log::encode_observation);
+            (mesh.context).append_entries(mesh.context.identity.site, Stream::Evidence, entries);
+            mesh.route_signals();
         });
     }
 

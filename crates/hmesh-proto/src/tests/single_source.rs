@@ -220,6 +220,53 @@ fn an_alert_of_a_removed_rule_is_marked_although_a_site_has_many_of_its_facts() 
     assert_eq!(count_marks_after_rule_removal(fleet), 1);
 }
 
+/// Returns a fleet whose absent node has every event of the alert, and `event_count` later ones.
+fn raise_alert_with_many_facts(event_count: u32) -> Fleet {
+    let (mut fleet, absent) = raise_alert_during_cut(TOPOLOGIES[1], 100..103);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.log_unthinned_events(absent, (&key, ONE_HOST), 1000..1000 + event_count);
+    fleet
+}
+
+fn count_marks_after_heal(mut fleet: Fleet) -> usize {
+    fleet.network.isolated.clear();
+    fleet.run_for(MARK_DEADLINE_MS);
+    list_single_sources(&fleet).len()
+}
+
+#[test]
+fn every_page_of_a_site_with_many_facts_decides_the_mark() {
+    for count_marks in [count_marks_after_heal, count_marks_after_rule_removal] {
+        for has_second_source in [false, true] {
+            let mut fleet = raise_alert_with_many_facts(20_000);
+            let key = build_key(SMALL_RULE, "target");
+            // In its site, the only event that the absent node may lack is behind two pages.
+            let end_id = 500 + u32::from(has_second_source);
+            fleet.log_unthinned_events(0, (&key, ONE_HOST), 500..end_id);
+            fleet.log_unthinned_events(0, (&key, ONE_HOST), 1000..18_000);
+            assert_eq!(count_marks(fleet), usize::from(!has_second_source));
+        }
+    }
+}
+
+/// Bug S7.
+#[test]
+#[should_panic(expected = "the episode has too many facts")]
+fn an_alert_is_marked_although_its_episode_has_a_huge_number_of_facts() {
+    let mark_count = count_marks_after_heal(raise_alert_with_many_facts(1 << 17));
+    assert!(mark_count == 1, "the episode has too many facts");
+}
+
+#[test]
+fn an_alert_of_a_removed_rule_is_marked_if_its_source_is_among_many_flooded_nodes() {
+    // The console asks the nodes in the order of their sites' ids, so the absent one is the 19th.
+    let mut names = ["port-a", "port-b"];
+    names.sort_by_key(|name| hmesh_identity::SiteId::from_name(name));
+    let (mut fleet, absent) = raise_alert_during_cut(&[(names[0], 20), (names[1], 1)], 0..300);
+    (2..absent).for_each(|host| submit_host_events(&mut fleet, host, ONE_HOST, 150..300));
+    assert_eq!(count_marks_after_rule_removal(fleet), 1);
+}
+
 #[test]
 fn an_alert_is_marked_while_its_stream_reaches_the_other_collector_first() {
     let mut fleet = Fleet::start(&[("port", 3)]);

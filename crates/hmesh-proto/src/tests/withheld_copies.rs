@@ -647,6 +647,20 @@ fn the_floods_of_twenty_collectors_are_compared() {
 }
 
 #[test]
+fn floods_are_compared_although_one_collector_has_published_many_newer_events() {
+    let (mut fleet, key) = (
+        Fleet::start(&[("port", 3)]),
+        build_key(SMALL_RULE, "target"),
+    );
+    fleet.log_unthinned_events(0, (&key, Some("fw")), 1000..18_000);
+    for (host, missing_id) in [(0, 300), (1, 10)] {
+        let event_ids = (0..600).filter(|event_id| *event_id != missing_id);
+        fleet.submit_observations(host, &build_named_events(&key, Some("fw"), event_ids));
+    }
+    fleet.expect_alert(&key, COPY_WAIT_MS + TIMELY_MS);
+}
+
+#[test]
 fn floods_that_differ_among_many_events_of_one_millisecond_are_two_sources() {
     for (missing_ids, is_episode) in [([5000, 7000], true), ([5000, 10_000], false)] {
         let (mut fleet, key) = (

@@ -31,6 +31,14 @@ impl PageCursor {
         }
     }
 
+    /// Like [`Self::new`], with the largest pages from the start.
+    pub fn with_large_pages(times_ms: Range<i64>) -> Self {
+        PageCursor {
+            limit: MAX_PAGE_FACTS,
+            ..Self::new(times_ms)
+        }
+    }
+
     pub fn is_finished(&self) -> bool {
         self.times_ms.is_empty()
     }

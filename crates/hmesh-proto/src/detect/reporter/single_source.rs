@@ -18,23 +18,25 @@ use hmesh_api::{
 };
 use hmesh_correlate::{EventId, FLOOD_EVENT_COUNT, Fact};
 use hmesh_identity::{NodeId, PublicKey, SiteId};
-use hmesh_verdict::{CheckedVerdict, encode_rule};
+use hmesh_verdict::CheckedVerdict;
 
 use super::Reporter;
 use super::recheck_schedule::{AlertKey, RecheckSchedule};
 use crate::context::Context;
-use crate::detect::proof_server::FULL_PAGE_BYTES;
+use crate::detect::proof_server::pages::PageCursor;
 use crate::log::{Position, Proof, ProvenFact};
 use crate::site::replication::Replicator;
-use crate::wire::{Message, ProofQuery, Purpose};
+use crate::wire::{Message, Purpose};
 
 const MAX_CHECKS: usize = 16;
 const STARTS_PER_PASS: usize = 8;
 const TIMEOUT_MS: i64 = 5000;
-/// An episode with more facts in one site is not marked, and loses its mark.
-const MAX_SITE_FACTS: usize = 8192;
-/// The most flooded nodes that a check of a removed rule asks.
-const MAX_FLOODED_NODES: usize = 16;
+/// A site's further facts are fetched as pages of proofs.
+const MAX_LOOKUP_FACTS: usize = 8192;
+/// Bounds the memory of a check. An episode with this many facts is not marked, and loses its mark.
+const MAX_EPISODE_FACTS: usize = 1 << 17;
+/// A check of a removed rule asks this many flooded nodes at once.
+const FLOODED_NODES_PER_STEP: usize = 16;
 /// A copy that another node has acknowledged reaches the suspect within this time.
 const COPY_SKEW_MS: i64 = 4000;
 /// A newer event clears a mark only by host, because its copy may still be in transit to the suspect.
@@ -65,6 +67,10 @@ struct Check {
     is_partial: bool,
     /// The open requests, each with its link and the site that it asks about.
     requests: BTreeMap<(RequestId, ConnectionId), SiteId>,
+    /// The position in each site's pages.
+    cursors: BTreeMap<SiteId, PageCursor>,
+    /// The flooded nodes that have been asked.
+    asked_nodes: BTreeSet<(SiteId, NodeId)>,
     deadline_ms: i64,
     /// A copy of the node that has all of the verdict's events.
     suspect: Option<ProvenFact>,
@@ -98,31 +104,50 @@ impl Check {
         let holders = replicator.find_inbound(site, Purpose::Verdicts).into_iter();
         let get_heard_ms = |link: &ConnectionId| Some(context.links.get(*link)?.last_received_ms);
         if let Some(connection) = holders.max_by_key(get_heard_ms) {
-            let request = RequestId(context.allocate_id());
             // An origin can search its withheld logs without an index.
             let is_search = matches!(self.stage, Stage::FloodedNodes | Stage::Withheld);
-            let message = match self.is_rule_removed(context) && !is_search {
-                true => Message::RequestProof {
-                    id: request.0,
-                    site,
-                    query: ProofQuery::FormerKey {
-                        rule: encode_rule(&self.verdict.body.rule).into(),
-                        key: self.verdict.body.key.clone(),
-                        times_ms: self.get_times_ms(),
-                        end_source: None,
-                        limit: MAX_SITE_FACTS,
-                    },
-                },
-                false => Message::RequestLookup {
+            if self.is_rule_removed(context) && !is_search {
+                let cursor = PageCursor::with_large_pages(self.get_times_ms());
+                return self.request_page(context, (site, connection), cursor);
+            }
+            self.send_request(context, (site, connection), |request| {
+                Message::RequestLookup {
                     request,
                     site,
                     node: None,
                     lookup: Box::new(lookup),
-                },
-            };
-            context.links.send(connection, message);
-            self.requests.insert((request, connection), site);
-            self.deadline_ms = context.clock_ms + 2 * TIMEOUT_MS;
+                }
+            });
+        }
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        (site, connection): (SiteId, ConnectionId),
+        build_message: impl FnOnce(RequestId) -> Message,
+    ) {
+        let request = RequestId(context.allocate_id());
+        context.links.send(connection, build_message(request));
+        self.requests.insert((request, connection), site);
+        self.deadline_ms = context.clock_ms + 2 * TIMEOUT_MS;
+    }
+
+    /// Requests the next page of `cursor`, if it has one.
+    fn request_page(
+        &mut self,
+        context: &mut Context,
+        (site, connection): (SiteId, ConnectionId),
+        cursor: PageCursor,
+    ) {
+        if !cursor.is_finished() && self.facts.len() < MAX_EPISODE_FACTS {
+            let body = &self.verdict.body;
+            let former_rule = self.is_rule_removed(context).then_some(&body.rule);
+            let query = cursor.build_query(&body.key, former_rule);
+            self.cursors.insert(site, cursor);
+            self.send_request(context, (site, connection), |RequestId(id)| {
+                Message::RequestProof { id, site, query }
+            });
         }
     }
 
@@ -139,15 +164,11 @@ impl Check {
         })
     }
 
-    /// Adds the authentic copies of `answer`, and notes a node that has all of the verdict's events.
-    fn add_copies(&mut self, context: &mut Context, answer: &CopyAnswer) {
-        let (body, trust) = (&self.verdict.body, &mut context.logs.trust);
+    /// Adds the valid `copies`, and notes a node that has all of the verdict's events.
+    fn add_copies(&mut self, copies: Vec<ProvenFact>) {
+        let body = &self.verdict.body;
         let events = BTreeSet::from_iter(self.iter_events());
-        let proofs = answer.proofs.iter();
-        for copy in proofs
-            .filter_map(|proof| proof.verify(trust, &body.rule))
-            .flatten()
-        {
+        for copy in copies {
             if copy.is_revoked || copy.fact.contribution.key != body.key {
                 continue;
             }
@@ -158,13 +179,18 @@ impl Check {
                 self.suspect.get_or_insert(copy);
             }
         }
+        if self.facts.len() >= MAX_EPISODE_FACTS {
+            // Several stages may have fetched one fact.
+            self.facts.sort_unstable();
+            self.facts.dedup();
+        }
     }
 
     fn request_evidence(&mut self, context: &mut Context, replicator: &Replicator) {
         let lookup = Lookup::Evidence(EvidenceLookup {
             keys: vec![self.verdict.body.key.clone()],
             times: self.get_times_ms(),
-            max_facts: MAX_SITE_FACTS,
+            max_facts: MAX_LOOKUP_FACTS,
             returns_facts: true,
             before: None,
             max_events: 0,
@@ -174,7 +200,7 @@ impl Check {
         }
     }
 
-    /// Asks the flooded nodes for the verdict's events that they have not published.
+    /// Asks the next flooded nodes for the verdict's events that they have not published.
     fn request_withheld_copies(&mut self, context: &mut Context, replicator: &Replicator) {
         let mut published = BTreeMap::<_, (bool, BTreeSet<EventId>)>::new();
         for Fact {
@@ -190,10 +216,9 @@ impl Check {
                 contribution.provenance.is_flooded() || events.len() >= FLOOD_EVENT_COUNT;
         }
         let events = BTreeSet::from_iter(self.iter_events());
-        let flooded = published
-            .into_iter()
-            .filter(|(_, (is_flooded, _))| *is_flooded);
-        for ((site, node), (_, published)) in flooded.take(MAX_FLOODED_NODES) {
+        published.retain(|node, (is_flooded, _)| *is_flooded && !self.asked_nodes.contains(node));
+        for ((site, node), (_, published)) in published.into_iter().take(FLOODED_NODES_PER_STEP) {
+            self.asked_nodes.insert((site, node));
             let lookup =
                 self.build_copies_lookup(&events - &published, CopyScope::Node(site, node));
             self.send_lookup(context, replicator, site, lookup);
@@ -208,8 +233,13 @@ impl Check {
         answer: Option<LookupAnswer>,
     ) -> Option<bool> {
         match answer {
-            Some(LookupAnswer::Copies(answer)) => self.add_copies(context, &answer),
-            Some(LookupAnswer::Evidence(evidence)) if evidence.facts.len() < MAX_SITE_FACTS => {
+            Some(LookupAnswer::Copies(answer)) => {
+                for proof in &answer.proofs {
+                    let copies = proof.verify(&mut context.logs.trust, &self.verdict.body.rule);
+                    self.add_copies(copies.unwrap_or_default());
+                }
+            }
+            Some(LookupAnswer::Evidence(evidence)) => {
                 let has_facts = !evidence.facts.is_empty();
                 self.facts.extend(evidence.facts);
                 let body = &self.verdict.body;
@@ -222,7 +252,6 @@ impl Check {
                     return Some(false);
                 }
             }
-            Some(LookupAnswer::Evidence(_)) => return Some(false),
             _ if self.is_marked => self.is_partial = true,
             // A later round tries again.
             _ => {
@@ -230,7 +259,14 @@ impl Check {
                 return None;
             }
         }
-        if !self.requests.is_empty() {
+        if self.facts.len() >= MAX_EPISODE_FACTS {
+            let alert_id = hex::encode(self.verdict.body.get_episode().get_id());
+            tracing::warn!(
+                alert_id,
+                "cannot check whether the alert has a single source: its episode has over {MAX_EPISODE_FACTS} facts"
+            );
+            return Some(false);
+        } else if !self.requests.is_empty() {
             return None;
         }
         self.advance_stage(context, replicator)
@@ -252,8 +288,10 @@ impl Check {
             }
             return None;
         }
-        if matches!(self.stage, Stage::Copies | Stage::Evidence)
-            && self.suspect.is_none()
+        if matches!(
+            self.stage,
+            Stage::Copies | Stage::Evidence | Stage::FloodedNodes
+        ) && self.suspect.is_none()
             && self.is_rule_removed(context)
         {
             self.stage = Stage::FloodedNodes;
@@ -324,6 +362,14 @@ impl SourceChecks {
         }
     }
 
+    /// Returns the check that has sent `request`, and the site that it asks about.
+    fn find_check(&mut self, request: (RequestId, ConnectionId)) -> Option<(&mut Check, SiteId)> {
+        self.running.iter_mut().find_map(|check| {
+            let site = *check.requests.get(&request)?;
+            Some((check, site))
+        })
+    }
+
     fn start_check(&mut self, context: &mut Context, replicator: &Replicator) -> Option<()> {
         let (alert, site) = self.schedule.pop_due_check(context.clock_ms)?;
         // Each site's return would repeat the whole check, and delay the alerts without a mark.
@@ -353,6 +399,8 @@ impl SourceChecks {
             is_marked,
             is_partial: false,
             requests: BTreeMap::new(),
+            cursors: BTreeMap::new(),
+            asked_nodes: BTreeSet::new(),
             deadline_ms: 0,
             suspect: None,
             facts: Vec::new(),
@@ -401,21 +449,23 @@ impl Reporter {
             .any(|check| check.requests.contains_key(&(request, connection)))
     }
 
-    /// Handles the episode's evidence in one site, under a rule that has left the pack.
-    pub fn handle_scanned_evidence(
+    /// Handles a page of the episode's evidence in one site.
+    pub fn handle_evidence_page(
         &mut self,
         context: &mut Context,
         replicator: &Replicator,
         request: (RequestId, ConnectionId),
         proof: Proof,
     ) {
-        let is_whole = proof.iter_entries().count() < MAX_SITE_FACTS
-            && proof.count_entry_bytes() < FULL_PAGE_BYTES;
-        let answer = LookupAnswer::Copies(CopyAnswer {
-            proofs: vec![proof],
-            ..CopyAnswer::default()
-        });
-        self.handle_lookup_answer(context, replicator, request, is_whole.then_some(answer));
+        if let Some((check, site)) = self.source_checks.find_check(request)
+            && let Some(mut cursor) = check.cursors.remove(&site)
+        {
+            let page = cursor.accept_page(context, &check.verdict.body, &proof);
+            check.add_copies(page);
+            check.request_page(context, (site, request.1), cursor);
+            let answer = LookupAnswer::Copies(CopyAnswer::default());
+            self.handle_lookup_answer(context, replicator, request, Some(answer));
+        }
     }
 
     pub fn handle_lookup_answer(
@@ -429,11 +479,23 @@ impl Reporter {
             return;
         }
         let checks = &mut self.source_checks;
-        let mut running = checks.running.iter_mut();
-        let Some(check) = running.find(|check| check.requests.contains_key(&request)) else {
+        let Some(check) =
+            (checks.running.iter_mut()).find(|check| check.requests.contains_key(&request))
+        else {
             return;
         };
-        check.requests.remove(&request);
+        if let Some(site) = check.requests.remove(&request)
+            && let Some(LookupAnswer::Evidence(evidence)) = &answer
+            && let Some(oldest_ms) = (evidence
+                .facts
+                .iter()
+                .map(|fact| fact.contribution.time_ms)
+                .min())
+            && evidence.is_partial
+        {
+            let cursor = PageCursor::with_large_pages(check.get_times_ms().start..oldest_ms + 1);
+            check.request_page(context, (site, request.1), cursor);
+        }
         let Some(has_one_source) = check.add_answer(context, replicator, answer) else {
             return;
         };

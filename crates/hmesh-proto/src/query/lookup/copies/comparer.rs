@@ -25,6 +25,8 @@ const STORE_INTERVAL_MS: i64 = 2000;
 /// After a start, the stored comparisons wait this long for the roles and the ring's feeds.
 const RESUMPTION_DELAY_MS: i64 = 15_000;
 const TIMEOUT_MS: i64 = 9000;
+/// The time between the reads that find the nodes of a key with many facts.
+const SCAN_INTERVAL_MS: i64 = 500;
 
 /// An episode in the index of a site, or with `None` in that of the ring.
 pub type ComparisonKey = (Option<SiteId>, Episode);
@@ -132,7 +134,21 @@ impl CopyFinder {
         let times = window.start - rule.horizon_ms()..window.end;
         let facts =
             WindowFacts::load_times(engine, &episode.key, [times.start..window.start, window]);
-        let nodes = facts.list_compared_nodes();
+        let mut nodes = facts.list_compared_nodes();
+        if facts.is_truncated {
+            // One node has published every event, so each other node shares its events with that one.
+            let scan = &mut comparison.scan;
+            let known_count = scan.nodes.len();
+            scan.read_page(engine, &episode.key, times.clone());
+            nodes.extend(&scan.nodes - &BTreeSet::from_iter(nodes.iter().copied()));
+            if scan.nodes.len() > known_count || !scan.is_complete {
+                comparison.changed_ms = clock_ms;
+            }
+            if !scan.is_complete {
+                comparison.due_ms = Some(clock_ms + SCAN_INTERVAL_MS);
+                return Some(());
+            }
+        }
         // The ring leaves the nodes of one site to that site.
         let first = *nodes.first()?;
         (nodes.iter()).find(|node| node.0 != first.0 || site.is_some() && **node != first)?;

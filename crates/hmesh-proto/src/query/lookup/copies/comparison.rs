@@ -13,7 +13,7 @@ use std::ops::Range;
 use hmesh_api::{EventSummary, SummaryQuery};
 use hmesh_correlate::{Episode, EventId};
 
-use super::suspects::SiteNode;
+use super::suspects::{NodeScan, SiteNode};
 use super::task::MAX_ASKED_NODES;
 use crate::encoding::compute_hash;
 use crate::site::origin::compute_slice_length;
@@ -43,6 +43,7 @@ pub struct Requests {
 pub struct Comparison {
     /// Those of this round.
     pub nodes: Vec<SiteNode>,
+    pub scan: NodeScan,
     group_index: usize,
     /// `None` during a round.
     pub due_ms: Option<i64>,

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hmesh_correlate::{Engine, EventId, FLOOD_EVENT_COUNT, Fact, Key, Rule};
+use hmesh_correlate::{Engine, EventId, FLOOD_EVENT_COUNT, Fact, Key, Rule, Source};
 use hmesh_identity::{NodeId, SiteId};
 
 /// Bounds each read of the index.
@@ -171,5 +171,31 @@ impl WindowFacts {
             .map(|(event, _)| event)
             .take(limit)
             .collect()
+    }
+}
+
+/// Finds the nodes of a key that has too many facts for one read.
+#[derive(Default)]
+pub struct NodeScan {
+    pub nodes: BTreeSet<SiteNode>,
+    /// Whether it has reached the oldest fact once. It then starts again.
+    pub is_complete: bool,
+    /// The time and source of the last fact that was read.
+    end: Option<(i64, Source)>,
+}
+
+impl NodeScan {
+    /// Reads the next facts of `key` in `times`, from the newest.
+    pub fn read_page(&mut self, engine: &mut Engine, key: &Key, times: Range<i64>) {
+        let (end_ms, end_source) = self.end.unzip();
+        let times = times.start..end_ms.map_or(times.end, |end_ms| end_ms + 1);
+        let facts = engine.load_facts_before(key, times, end_source, MAX_READ_FACTS);
+        self.nodes.extend(facts.iter().map(get_site_node));
+        self.end = (facts
+            .iter()
+            .map(|fact| (fact.contribution.time_ms, fact.source))
+            .min())
+        .filter(|_| facts.len() >= MAX_READ_FACTS);
+        self.is_complete |= self.end.is_none();
     }
 }
