@@ -13,6 +13,8 @@ mod relp_tests;
 mod schedule;
 mod service;
 mod smtp;
+#[cfg(test)]
+mod smtp_tests;
 mod splunk;
 mod syslog;
 #[cfg(test)]
