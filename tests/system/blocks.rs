@@ -6,9 +6,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{DETECTION_TIMEOUT, Fleet, RECOVERY_TIMEOUT, expect_failure, expect_success};
 
-const PLAIN_PATH: &str = "/v1/blocks?field=source.ip&format=plain";
+pub const PLAIN_PATH: &str = "/v1/blocks?field=source.ip&format=plain";
 
-fn run_operator(fleet: &Fleet, server: &str, command: &str) -> std::process::Output {
+pub fn run_operator(fleet: &Fleet, server: &str, command: &str) -> std::process::Output {
     let arguments = format!("{command} --operator keys/operator");
     fleet
         .build_api_command(server, &arguments)
@@ -17,7 +17,7 @@ fn run_operator(fleet: &Fleet, server: &str, command: &str) -> std::process::Out
 }
 
 #[track_caller]
-fn wait_for_list(fleet: &Fleet, node: &str, expected: &str, timeout: std::time::Duration) {
+pub fn wait_for_list(fleet: &Fleet, node: &str, expected: &str, timeout: std::time::Duration) {
     let fetch_list = || fleet.get_client(node).get_text(PLAIN_PATH).ok();
     let is_listed = wait_until(timeout, || fetch_list().as_deref() == Some(expected));
     assert!(is_listed, "{node} lists {:?}", fetch_list());

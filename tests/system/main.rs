@@ -23,6 +23,7 @@ mod node;
 mod outputs;
 mod parsers;
 mod renewal;
+mod responses;
 mod role_failures;
 mod rule_changes;
 mod rules_commands;

@@ -24,6 +24,9 @@ pub struct Annotation {
     /// action overrides all that its user could see, whatever the consoles' clocks are.
     pub time: Timestamp,
     pub user: String,
+    /// On a console, the vessel on which a member of the crew took the action.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vessel: Option<String>,
     #[serde(flatten)]
     pub action: Action,
 }

@@ -38,6 +38,7 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
     store.hold_outputs();
     async move {
         let mut progress = SyncProgress::default();
+        let mut annotations = store.subscribe_annotations();
         let (started_at, mut held_since) = (Instant::now(), None);
         loop {
             let has_annotations = mesh.has_annotations();
@@ -59,7 +60,7 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
                 tracing::warn!(%error, "cannot exchange annotations with the mesh; retrying");
                 progress = SyncProgress::default();
             }
-            _ = tokio::time::timeout(POLL_INTERVAL, store.wait_for_annotation()).await;
+            _ = tokio::time::timeout(POLL_INTERVAL, annotations.changed()).await;
         }
     }
 }

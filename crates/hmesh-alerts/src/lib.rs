@@ -9,6 +9,7 @@ mod incident;
 mod mesh_view;
 mod message;
 mod original_line;
+mod sharing;
 mod single_source;
 mod store;
 #[cfg(any(test, feature = "testing"))]
@@ -29,6 +30,7 @@ pub use incident::{
 pub use mesh_view::{EntityScore, MeshFuture, MeshView, MissingSite};
 pub use message::{Message, MessageKind, Report, ReportType};
 pub use original_line::{LineIntegrity, OriginalLine};
+pub use sharing::{ResponseLogs, SharingContext, Suppressions, run_annotation_sharing};
 pub use store::{
     AlertStore, AlertStoreOptions, Outbox, OutboxEntry, Reopening, StoreError, StoredAlert,
 };

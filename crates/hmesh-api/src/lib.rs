@@ -2,6 +2,7 @@
 
 mod health;
 mod lookup;
+mod response;
 mod status;
 
 use std::net::SocketAddr;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::health::{Health, HostHash, MAX_BLOCK_RECORDS, Problem, SilentHosts};
 pub use self::lookup::*;
+pub use self::response::{Audience, SharedAnnotation};
 pub use self::status::*;
 
 /// The size limit of one message on a stream.

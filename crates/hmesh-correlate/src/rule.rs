@@ -224,6 +224,28 @@ impl Rule {
         evaluate_entries(&self.plan, time_ms, &self.collect_entries(key, facts))
     }
 
+    /// Returns the names of the listed correlations that `facts` match in the timespan up to `time_ms`.
+    pub fn list_matched_correlations(&self, key: &Key, time_ms: i64, facts: &[Fact]) -> Vec<&str> {
+        if !self.plan.is_nested() {
+            return Vec::new();
+        }
+        let mut entries = self.collect_entries(key, facts);
+        entries.dedup();
+        let mut evaluator = Evaluator::new(&self.plan, Precision::Condition);
+        let mut is_matched = vec![false; self.plan.stages.len()];
+        for entries in split_by_time(&entries).take_while(|entries| entries[0].time_ms <= time_ms) {
+            evaluator.add_entries(&self.plan, entries);
+            for &stage in evaluator.get_matched_stages() {
+                is_matched[stage] |=
+                    entries[0].time_ms > time_ms.saturating_sub(self.timespan_ms());
+            }
+        }
+        (self.plan.root().inputs.iter())
+            .filter(|input| input.nested_stage.is_some_and(|stage| is_matched[stage]))
+            .map(|input| input.name.as_str())
+            .collect()
+    }
+
     /// Returns whether `facts` alone prove `episode` at any time of its window.
     pub fn has_episode(&self, episode: &Episode, facts: &[Fact]) -> bool {
         self.search_window(episode, facts, |_| true)

@@ -224,6 +224,11 @@ impl RuleSet {
         (self.get_rule(id)).is_some_and(|rule| self.pack.has_findings(rule.name()))
     }
 
+    /// Returns the `respond` of the alerting correlation with `id`.
+    pub fn get_response(&self, id: RuleId) -> Option<&hmesh_rules::Response> {
+        self.pack.get_responses().get(self.get_rule(id)?.name())
+    }
+
     /// Whether an alerting correlation lists the evidence of the one with `id`.
     pub fn is_followed(&self, id: RuleId) -> bool {
         (self.get_rule(id)).is_some_and(|rule| {

@@ -16,6 +16,14 @@ pub const FLEET_SCOPE: SiteId = SiteId(0);
 /// The scope of annotation logs, which consoles and a few shore nodes replicate.
 pub const ANNOTATION_SCOPE: SiteId = SiteId(1);
 
+/// The scope of the fleet's response logs, which every process replicates while a rule has `respond`.
+pub const RESPONSE_SCOPE: SiteId = SiteId(2);
+
+/// Maps a vessel to the scope of its response logs, and that scope to the vessel.
+pub fn toggle_vessel_scope(id: SiteId) -> SiteId {
+    SiteId(!id.0)
+}
+
 /// The content of a log. Streams are sent in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Stream {

@@ -24,7 +24,10 @@ pub use contribution::{ContributionView, decode_fact};
 pub use coverage::Coverage;
 pub use entries::{Entries, MAX_CONTROL_BYTES, MAX_ENTRY_BYTES};
 pub use evidence::{MAX_EVIDENCE_BYTES, get_event_time, is_unknown_kind, is_valid_time};
-pub use id::{ANNOTATION_SCOPE, CHUNK_ENTRIES, ChunkId, FLEET_SCOPE, LogId, Position, Stream};
+pub use id::{
+    ANNOTATION_SCOPE, CHUNK_ENTRIES, ChunkId, FLEET_SCOPE, LogId, Position, RESPONSE_SCOPE, Stream,
+    toggle_vessel_scope,
+};
 pub use merkle::{Head, compute_root, hash_leaf};
 pub use observation::{decode_observation, derive_facts, encode_observation};
 pub use storage::*;

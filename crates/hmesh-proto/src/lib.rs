@@ -27,6 +27,7 @@
 //! | `detect::alert_evidence` | from an alert to evidence, for `evidence-of` |
 //! | `detect::abandoned_searches` | reports the searches that have exhausted their budget |
 //! | `control` | operators' commands, and analysts' actions |
+//! | `control::responses` | automatic blocks, and the annotations that reach nodes |
 //! | `query` | analysts' questions, deciders' requests for copies, and problems for operators; announcements between outputs |
 //! | `mesh` | [`Mesh`], which routes between all of them |
 //!
@@ -74,6 +75,7 @@ mod wire;
 
 pub use address::Address;
 pub use config::*;
+pub use control::responses::REPORTED_BLOCK_COUNT;
 pub use control::{
     BlockList, BlockRecord, BlockSnapshot, BlockTable, ControlCommand, ControlError, ControlStatus,
     Renewal, Retirements, SignedPack, Unblocks, canonicalize_block_field, canonicalize_block_value,

@@ -30,6 +30,7 @@ pub use matcher::MatchState;
 pub use pack::RulePack;
 pub use parsers::get_builtin_parsers;
 pub use sigma::lists::iter_list_values;
+pub use sigma::response::Response;
 pub use site_local::SiteLocal;
 pub use source::{
     RuleSource, compute_pack_version, get_builtin_sources, get_default_sources,

@@ -17,6 +17,7 @@ use crate::sigma::correlation::{
 use crate::sigma::document::{Catalog, Document, DocumentKind};
 use crate::sigma::filter::{Detections, load_detections};
 use crate::sigma::lists::get_list_name;
+use crate::sigma::response::{Response, parse_response};
 use crate::sigma::yaml::{Node, parse_documents};
 use crate::{Correlation, MatchState, RuleError, RuleSource, diagnostics};
 
@@ -34,6 +35,8 @@ pub struct RulePack {
     /// The names of the correlations that give findings. Verdicts sign a [`Correlation`], so a field of
     /// that would make the rule's alerts unreadable for earlier releases.
     finding_rules: BTreeSet<String>,
+    /// The `respond` of each correlation that has one, by name. No verdict signs it either.
+    responses: BTreeMap<String, Response>,
     filter_count: usize,
     warnings: Vec<RuleError>,
     matcher: Matcher,
@@ -118,8 +121,15 @@ impl RulePack {
             return Err(errors);
         };
         let correlations = load_correlations(&catalog, &mut errors);
-        let mut finding_rules = BTreeSet::new();
-        for document in correlations.keys().map(|index| &catalog.documents[*index]) {
+        let (mut finding_rules, mut responses) = (BTreeSet::new(), BTreeMap::new());
+        for (index, correlation) in &correlations {
+            let document = &catalog.documents[*index];
+            match parse_response(document, correlation) {
+                Ok(response) => {
+                    responses.extend(response.map(|response| (correlation.name.clone(), response)))
+                }
+                Err(error) => ambiguities.push(document.locate_error(error)),
+            }
             match parse_single_source(document) {
                 Ok(has_findings) => {
                     finding_rules.extend(has_findings.then(|| document.name.to_owned()))
@@ -140,6 +150,7 @@ impl RulePack {
         Ok(Self {
             parsers,
             finding_rules,
+            responses,
             recent_feature: parser_use.or(correlation_use),
             ..Self::assemble(&catalog, detections, correlations)
         })
@@ -209,6 +220,7 @@ impl RulePack {
             correlations: correlations.into_values().collect(),
             locations,
             finding_rules: BTreeSet::new(),
+            responses: BTreeMap::new(),
             filter_count: catalog.iter_kind(DocumentKind::Filter).count(),
             warnings,
             matcher: Matcher::compile(&expressions),
@@ -239,6 +251,11 @@ impl RulePack {
     /// Whether the correlation `name` gives a finding when its condition holds without two sources.
     pub fn has_findings(&self, name: &str) -> bool {
         self.finding_rules.contains(name)
+    }
+
+    /// Returns the `respond` of each correlation that has one, by the correlation's name.
+    pub fn get_responses(&self) -> &BTreeMap<String, Response> {
+        &self.responses
     }
 
     /// Returns an error that points at the correlation `name`, for a later stage that refuses it.

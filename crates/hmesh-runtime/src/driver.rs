@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hmesh_alerts::{AlertStore, MeshFuture, MeshView};
 use hmesh_correlate::{Observation, RuleSet};
-use hmesh_identity::{NodeId, PublicKey, Role};
+use hmesh_identity::{NodeId, PublicKey, Role, Uplink};
 use hmesh_net::{Transport, TransportEvent, TransportMetrics};
 use hmesh_proto::{
     ControlError, Coverage, HostHash, LineKey, Lookup, LookupAnswer, Mesh, Now, Output, Position,
@@ -151,6 +151,10 @@ impl MeshHandle {
         let result = input(&mut self.0.state.lock(), self.0.clock.get_now());
         self.0.has_outputs.notify_one();
         result
+    }
+
+    pub(crate) fn apply_mesh_input<T>(&self, input: impl FnOnce(&mut Mesh, Now) -> T) -> T {
+        self.apply_input(|state, now| input(&mut state.mesh, now))
     }
 
     /// See [`Mesh::is_resuming`].
@@ -541,7 +545,10 @@ impl Driver {
             }
             Output::ApiRequested { request, content } => {
                 let (handle, router) = (self.handle.clone(), self.alert_router.clone());
-                let reply = answer_member(router, state.mesh.has_outputs(), *content);
+                // On a vessel, every member's annotations reach this store anyway.
+                let is_read_only = state.mesh.has_outputs()
+                    && state.mesh.get_identity().uplink == Uplink::Terrestrial;
+                let reply = answer_member(router, is_read_only, *content);
                 tokio::spawn(async move {
                     if let Some(answer) = reply.await.map(LookupAnswer::Api) {
                         handle.apply_input(|state, now| {

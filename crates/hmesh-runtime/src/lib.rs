@@ -17,6 +17,7 @@ mod problem_metrics;
 mod process;
 mod reload;
 mod resolver;
+mod response_logs;
 pub mod service;
 mod tls;
 

@@ -167,6 +167,10 @@ impl Service {
             tokens: server.tokens.clone(),
             listeners: Vec::from_iter(http_tls.map(|tls| (config.http.listen, tls))),
         };
+        tokio::spawn(hmesh_alerts::run_annotation_sharing(
+            alerts.clone(),
+            Arc::new(mesh.clone()),
+        ));
         let alert_router = hmesh_alerts::build_router(alerts.clone(), Arc::new(mesh.clone()));
         let driver = Driver {
             alert_router: alert_router.clone(),

@@ -45,6 +45,9 @@ struct Arguments {
     /// Adds the rules with `evidence-of` to every pack
     #[arg(long)]
     followers: bool,
+    /// Gives some rules `respond`, and adds unblocks and shared annotations
+    #[arg(long)]
+    responses: bool,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -78,9 +81,13 @@ impl Arguments {
             }
             ScenarioName::Churn => generate_churn(seed, self.hours.unwrap_or(24) * HOUR_MS),
         };
-        Scenario {
+        let scenario = Scenario {
             has_followers: self.followers,
             ..scenario
+        };
+        match self.responses {
+            true => scenario.add_responses(),
+            false => scenario,
         }
     }
 }

@@ -6,6 +6,7 @@ use hmesh_alerts::StoredAlert;
 use hmesh_proto::{Alert, Position};
 
 use crate::timeline::Timeline;
+use crate::workload::EventKey;
 use crate::{Command, Event, HostIndex, Pack};
 
 /// One request that reached a process.
@@ -81,6 +82,22 @@ pub struct RevokedHost {
     pub replaced_ms: i64,
 }
 
+/// The longest automatic block of one entity.
+pub struct AutomaticBlock {
+    pub alert_id: String,
+    /// In Unix time.
+    pub end_ms: i64,
+}
+
+/// What a host's response logs say at the end.
+pub struct FinalResponses {
+    /// Whether the host answers requests for blocks.
+    pub is_served: bool,
+    pub blocks: BTreeMap<EventKey, AutomaticBlock>,
+    /// The indexes in `History::commands` of the annotations.
+    pub annotation_indexes: BTreeSet<usize>,
+}
+
 #[derive(Default)]
 pub struct History {
     pub submissions: Vec<Submission>,
@@ -123,6 +140,8 @@ pub struct History {
     pub final_block_indexes: BTreeMap<HostIndex, BTreeSet<usize>>,
     /// The certificate of each healthy host at the end, with whether it has its first key.
     pub final_identities: BTreeMap<HostIndex, (hmesh_identity::Identity, bool)>,
+    /// For each healthy host, if the packs have `respond`.
+    pub final_responses: BTreeMap<HostIndex, FinalResponses>,
     pub revocations: Vec<RevokedHost>,
     /// When each retired node was switched off.
     pub retirements: BTreeMap<HostIndex, i64>,

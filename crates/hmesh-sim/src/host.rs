@@ -27,6 +27,8 @@ pub enum Input {
     Submission(usize),
     /// The index of a command in `History::commands`, and its signed record.
     Control(usize, Vec<u8>),
+    /// The index of a command in `History::commands`, which is its payload.
+    Annotation(hmesh_proto::Audience, usize),
     Timeout,
 }
 

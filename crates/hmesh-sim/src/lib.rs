@@ -13,6 +13,7 @@ mod host;
 mod network;
 mod operator;
 mod pack;
+mod responses;
 mod scenario;
 pub mod scenarios;
 mod scheduler;

@@ -13,7 +13,9 @@ use crate::host::Input;
 use crate::pack::get_publication_index;
 use crate::workload::EPOCH_MS;
 use crate::world::World;
-use crate::{Crash, DiskReplacement, Fault, HostFault, HostIndex, Pack, Target, Topology};
+use crate::{
+    Crash, DiskReplacement, Fault, HostFault, HostIndex, Pack, RuleKind, Target, Topology,
+};
 
 /// The field of every [`Command::Block`].
 pub const BLOCKED_FIELD: &str = "user.name";
@@ -51,6 +53,18 @@ pub enum Command {
         site: usize,
         /// The new expiry, in whole seconds.
         expires_ms: i64,
+    },
+    /// `hmesh unblock` of an entity of a rule with `respond`.
+    UnblockEntity {
+        /// The rule, whose name is the field.
+        rule: RuleKind,
+        /// The value.
+        entity: u32,
+    },
+    /// An annotation that the server signs itself.
+    Annotate {
+        /// The site that gets it, or else the fleet.
+        vessel: Option<usize>,
     },
     /// Switches a node off for good, and runs `hmesh retire`.
     RetireNode(HostIndex),
@@ -192,6 +206,7 @@ impl World<'_> {
                     self.scenario.has_followers,
                     publications.len(),
                 );
+                let sources = self.scenario.insert_responses(sources);
                 publications.push(Publication {
                     pack,
                     command_index: Some(self.history.commands.len()),
@@ -216,7 +231,18 @@ impl World<'_> {
                 self.exclude_hosts(id, key, is_history_void);
                 revocation
             }
-            Command::Block { .. } if !mesh.has_fleet_records() => return,
+            Command::Block { .. } | Command::UnblockEntity { .. } if !mesh.has_fleet_records() => {
+                return;
+            }
+            Command::UnblockEntity { rule, entity } => {
+                issued_ms = issued_ms.max(mesh.find_min_block_issue_ms().unwrap_or(0));
+                let list = BlockList::new(rule.get_name(), [&*entity.to_string()]);
+                ControlCommand::Unblock(list.expect("it is a name"))
+            }
+            Command::Annotate { vessel } => {
+                self.history.commands.push(record);
+                return self.share_annotation(server, vessel);
+            }
             Command::Block {
                 user,
                 duration_ms,
@@ -289,7 +315,7 @@ impl World<'_> {
                 && let Some(process) = &mut host.process
                 && let Some(snapshot) = process.mesh.read_blocks()
             {
-                let table = hmesh_proto::BlockTable::new(snapshot);
+                let table = hmesh_proto::BlockTable::new(snapshot, |_| false);
                 let blocks = table.iter_blocks(BLOCKED_FIELD, EPOCH_MS + self.now_ms);
                 let indexes = blocks.map(|(_, record)| record.list.reason.parse().unwrap());
                 (self.history.final_block_indexes).insert(index, indexes.collect());

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub omitted_rules: &'static [RuleKind],
     /// Whether every pack has the rules with `evidence-of`.
     pub has_followers: bool,
+    /// Whether some rules of every pack have `respond`.
+    pub has_responses: bool,
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
     /// The optional parts that a generator has added.
@@ -73,6 +75,7 @@ impl Scenario {
             store_options: StoreOptions::default(),
             omitted_rules: &[],
             has_followers: false,
+            has_responses: false,
             queries_scores: true,
             features: Vec::new(),
             actions: Vec::new(),

@@ -67,8 +67,11 @@ impl<'a> World<'a> {
         let topology = &scenario.topology;
         let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed);
         let (office, credentials) = Office::enrol_fleet(topology, &mut rng);
-        let sources =
-            Pack::default().build_sources(scenario.omitted_rules, scenario.has_followers, 0);
+        let sources = scenario.insert_responses(Pack::default().build_sources(
+            scenario.omitted_rules,
+            scenario.has_followers,
+            0,
+        ));
         let first_rules = Arc::new(RuleSet::compile(&sources).expect("rules.yml is valid"));
         let mut scheduler = Scheduler::default();
         for host in topology.get_hosts() {
@@ -146,6 +149,7 @@ impl<'a> World<'a> {
                 (index, (identity, host.key_index == 0))
             })
             .collect();
+        self.record_final_responses();
         // A leaf answers from a holder's store.
         let has_own_store =
             |host: &Host| (host.process.iter()).all(|process| process.mesh.lists_verdicts());
@@ -439,6 +443,9 @@ impl<'a> World<'a> {
                 }
                 Err(error) => tracing::info!(%error, "the command is refused"),
             },
+            Input::Annotation(audience, index) => {
+                mesh.share_annotation(now, audience, i64::MAX, index.to_le_bytes().into());
+            }
             Input::Timeout => mesh.handle_timeout(now),
         }
         let is_console = index == self.scenario.topology.get_console();

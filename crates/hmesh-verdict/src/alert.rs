@@ -207,6 +207,9 @@ pub struct Alert {
     /// The titles of the rules in `evidence` that a selector lists, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rule_titles: BTreeMap<String, String>,
+    /// The titles of the listed correlations that `evidence` matches, by name. Releases before 0.3.3 stored none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub matched_correlations: BTreeMap<String, String>,
     /// The canonical `group-by` values, by field.
     pub entity: BTreeMap<String, String>,
     /// The episode's window.
@@ -278,6 +281,11 @@ impl Alert {
         let matched_rules = BTreeSet::from_iter(evidence.iter().map(|item| item.rule.as_str()));
         let mut rule_titles = BTreeMap::new();
         (rule.definition()).collect_titles(&|name| matched_rules.contains(name), &mut rule_titles);
+        let matched_names = rule.list_matched_correlations(key, witness.time_ms, &witness.facts);
+        let matched_correlations = (rule.definition().rules.iter())
+            .filter(|listed| matched_names.contains(&listed.name.as_str()))
+            .filter_map(|listed| Some((listed.name.clone(), listed.nested.as_ref()?.title.clone())))
+            .collect();
         let episode = rule.get_episode(key, witness.time_ms);
         let window_ms = episode.get_time_range();
         Alert {
@@ -296,6 +304,7 @@ impl Alert {
                 .filter_map(|listed| Some((listed.name.clone(), listed.cap?)))
                 .collect(),
             rule_titles,
+            matched_correlations,
             entity: rule.describe_entity(key).into_iter().collect(),
             window: Window {
                 start: Timestamp(window_ms.start),

@@ -310,10 +310,15 @@ impl Verdict {
         self.undated_rule_digest.is_some()
     }
 
+    /// Makes [`Self::verify`] check the evidence against `rule`, in place of the signed one.
+    pub fn replace_rule(&mut self, rule: Arc<Rule>) {
+        (self.body.rule, self.undated_rule_digest) = (rule, None);
+    }
+
     /// Replaces the summary with `rule`, which the caller has found by one of its digests.
     pub fn replace_rule_summary(&mut self, rule: Arc<Rule>) -> Result<(), VerdictError> {
         let header = self.body.build_header();
-        (self.body.rule, self.undated_rule_digest) = (rule, None);
+        self.replace_rule(rule);
         (self.body.build_header() == header)
             .then_some(())
             .ok_or(VerdictError::Malformed)

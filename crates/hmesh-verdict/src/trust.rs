@@ -6,7 +6,9 @@ use std::sync::Arc;
 use hmesh_identity::{
     Certificate, Identity, NodeId, PublicKey, Role, SignedMessage, TrustRoot, Uplink, verify_batch,
 };
-use hmesh_log::{ANNOTATION_SCOPE, Coverage, FLEET_SCOPE, LogId, Position, Stream};
+use hmesh_log::{
+    Coverage, FLEET_SCOPE, LogId, Position, RESPONSE_SCOPE, Stream, toggle_vessel_scope,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Above the size of a fleet; reaching it only costs repeated verification.
@@ -129,7 +131,15 @@ pub fn may_write_log(identity: &Identity, log: LogId) -> bool {
     let is_permitted = match log.stream {
         // Which commands a role may sign is checked when they are read.
         Stream::Control => log.site == FLEET_SCOPE,
-        Stream::Annotation => identity.role == Role::Console && log.site == ANNOTATION_SCOPE,
+        Stream::Annotation => match identity.role {
+            Role::Console => log.site != FLEET_SCOPE,
+            Role::Node => {
+                log.site == RESPONSE_SCOPE
+                    || identity.uplink == Uplink::Satellite
+                        && log.site == toggle_vessel_scope(identity.site)
+            }
+            Role::Operator => false,
+        },
         Stream::Notice | Stream::Settlement => {
             identity.role == Role::Node && identity.uplink == Uplink::Terrestrial
         }

@@ -24,6 +24,7 @@ pub use self::error::ApiError;
 pub use self::fleet::{FleetReport, FleetSite};
 use self::line_fetcher::LineFetcher;
 pub use self::page::build_page_router;
+pub(crate) use self::triage::MAX_NOTE_CHARACTERS;
 pub use self::triage::UserName;
 use crate::incident::{LEVELS, get_level_rank};
 use crate::mesh_view::MeshView;

@@ -19,7 +19,7 @@ use crate::store::{annotation_updates, annotations, read_clock, triage};
 /// The follower has normally updated an incident this long after its last alert.
 const FOLLOW_DELAY_MS: i64 = 30_000;
 const MAX_REASON_CHARACTERS: usize = 200;
-const MAX_NOTE_CHARACTERS: usize = 2000;
+pub(crate) const MAX_NOTE_CHARACTERS: usize = 2000;
 
 /// A request extension with the name of the authenticated user.
 #[derive(Clone, Debug)]

@@ -15,6 +15,15 @@ pub fn insert_signer(transaction: &Connection, id: [u8; 16], keys: &[PublicKey])
         .execute(params![id, Postcard(keys)])
 }
 
+/// Whether the annotation `id` was logged only under other keys than `key`.
+pub fn is_foreign(connection: &Connection, id: [u8; 16], key: PublicKey) -> Result<bool> {
+    let signers = connection
+        .prepare_cached("SELECT keys FROM annotation_signers WHERE id = ?")?
+        .query_map([id], get_postcard::<Vec<PublicKey>>)?
+        .collect::<Result<Vec<_>>>()?;
+    Ok(!signers.is_empty() && signers.iter().all(|keys| !keys.contains(&key)))
+}
+
 /// Returns the ids of the annotations that no log is known to hold, and whose signers all have one of `voided_keys`.
 pub fn list_voided(
     connection: &Connection,

@@ -81,6 +81,7 @@ pub fn insert_console_action(
         alert_id: alert_id.to_owned(),
         time,
         user: CONSOLE_USER.to_owned(),
+        vessel: None,
         action,
     };
     insert_annotation(connection, Json(annotation).encode()?.as_bytes(), false)
@@ -189,6 +190,7 @@ pub fn annotate_incident(
             alert_id: alert_id.clone(),
             time: now.max(Timestamp(earliest_time_ms)),
             user: user.to_owned(),
+            vessel: None,
             action,
         };
         insert_annotation(connection, Json(annotation).encode()?.as_bytes(), false)?;

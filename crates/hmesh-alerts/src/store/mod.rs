@@ -169,7 +169,7 @@ struct Shared {
     clock_steps: Mutex<ClockStepDetector>,
     queue: Mutex<Queue>,
     incident_reads: Notify,
-    new_annotations: Notify,
+    new_annotations: watch::Sender<()>,
     /// Changes with every submission and state change.
     revision: watch::Sender<u32>,
     alert_count: AtomicI64,
@@ -367,11 +367,17 @@ impl AlertStore {
 
     pub(crate) fn record_annotation(&self) {
         self.advance_revision();
-        self.0.new_annotations.notify_one();
+        self.0.new_annotations.send_replace(());
     }
 
-    pub(crate) async fn wait_for_annotation(&self) {
-        self.0.new_annotations.notified().await;
+    /// Returns a receiver that changes at each [`Self::record_annotation`].
+    pub(crate) fn subscribe_annotations(&self) -> watch::Receiver<()> {
+        self.0.new_annotations.subscribe()
+    }
+
+    /// Returns the `store_id` without a commit, or `None` while the database is being replaced.
+    pub(crate) fn poll_store_id(&self) -> Option<String> {
+        Some(self.0.database.try_read()?.as_ref()?.store_id.clone())
     }
 
     pub(crate) fn record_reader(&self) {
@@ -471,7 +477,7 @@ impl Shared {
             clock_steps: Mutex::new(ClockStepDetector::new(options.read_clock)),
             queue: Mutex::default(),
             incident_reads: Notify::new(),
-            new_annotations: Notify::new(),
+            new_annotations: watch::Sender::new(()),
             // A client's revision from before a restart must not equal the current one.
             revision: watch::Sender::new(rand::random()),
         })

@@ -315,7 +315,7 @@ impl Outbox {
             Ok(queued)
         });
         let queued = update.await?;
-        self.store.0.new_annotations.notify_one();
+        self.store.0.new_annotations.send_replace(());
         Ok(queued)
     }
 

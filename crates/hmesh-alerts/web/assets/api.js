@@ -15,6 +15,7 @@
  *   evidence: Evidence[], evidence_count: number, verified: boolean, unverified_reason?: string,
  *   withdrawn?: boolean, description: string, retroactive: boolean, revoked: boolean,
  *   entity: Record<string, string>, caps?: Record<string, number>, single_source?: boolean,
+ *   matched_correlations?: Record<string, string>,
  *   rule_titles?: Record<string, string>, finding?: boolean, superseded?: boolean}} Alert
  * @typedef {"open" | "acknowledged" | "closed"} IncidentState
  * @typedef {{id: number, last_sequence: number, state: IncidentState, level: string, title: string,
@@ -31,7 +32,7 @@
  * @typedef {{current_user: string, users: {name: string, role: string, may_block: boolean}[]}} Users
  * @typedef {{action: "block" | "unblock", field: string, values: string[], value_count: number,
  *   expires_at: string | null, created_by: string, reason: string, applied_sites: string[],
- *   lacking_sites: string[]}} BlockCommand
+ *   lacking_sites: string[], alert_id: string | null}} BlockCommand
  * @typedef {{rule: string, level: string, entity: Record<string, string>, score: number,
  *   peak_score: number, threshold: number, source_count: number, condition_met: boolean,
  *   after_close?: boolean}} Score

@@ -68,7 +68,13 @@ function createCommandTable(commands, users, runAction) {
       values.map(escapeInvisible).join(", ") +
         (unlistedCount ? ` and ${formatNumber(unlistedCount)} more` : ""),
       command.expires_at ? formatTime(command.expires_at) : createBadge("closed", "unblocked"),
-      [command.created_by, command.reason].filter(Boolean).join(": "),
+      command.alert_id
+        ? createElement(
+            "a",
+            { class: "link", href: `#incidents/${encodeURIComponent(command.alert_id)}` },
+            command.created_by,
+          )
+        : [command.created_by, command.reason].filter(Boolean).join(": "),
       createElement(
         "span",
         { title: applied.join(", ") },

@@ -65,6 +65,8 @@ export function renderScore(alert, plotWidth) {
     ],
     !!alert.description && createElement("p", {}, alert.description),
     createElement("p", { class: "muted" }, summary),
+    !!alert.matched_correlations &&
+      createElement("p", {}, `Matched: ${Object.values(alert.matched_correlations).join("; ")}.`),
     createElement("p", { class: "error" }, alert.unverified_reason ?? ""),
     !!alert.single_source &&
       createElement(

@@ -1,4 +1,4 @@
-/** An analyst blocks an incident's entity while a vessel is cut off. */
+/** An analyst blocks an incident's entity while a vessel is cut off, and a rule blocks another. */
 
 import assert from "node:assert/strict";
 import { appendFileSync } from "node:fs";
@@ -14,6 +14,7 @@ import {
   sendGuesses,
   setUpSession,
   signIn,
+  waitForText,
 } from "./browser.js";
 
 setUpSession();
@@ -55,4 +56,14 @@ test("only an analyst with may_block blocks, and the page names the site that la
   await row.getByRole("button", { name: "Unblock" }).click();
   await cluster.waitForJson("blocks/commands", ({ commands }) => commands.length === 0);
   assert.deepEqual(await cluster.fetchJson("blocks"), { blocks: [] });
+});
+
+test("a nested rule names the branch that matched, and its automatic block links to the incident", async () => {
+  for (const node of ["port-01-001", "port-01-002"])
+    await cluster.sendEvent(node, Date.now(), { "event.action": "deletion", "user.name": "eve" });
+  await cluster.waitForJson("blocks", ({ blocks }) => blocks[0]?.value === "eve");
+  await openView("Fleet");
+  await openView("Blocks");
+  await page.getByRole("link", { name: "rule destruction" }).click();
+  await waitForText("Matched: Two deletions.");
 });

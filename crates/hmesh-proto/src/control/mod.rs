@@ -14,6 +14,7 @@ mod precedence;
 mod record;
 mod rejection;
 mod renewal;
+pub mod responses;
 mod revocation;
 mod site_clocks;
 mod status;
@@ -185,6 +186,7 @@ impl Control {
         context: &mut Context,
         backups: &mut BackupHolder,
         record: &[u8],
+        min_block_issue_ms: Option<i64>,
     ) -> Result<SubmissionId, ControlError> {
         let (piece, entry) = decode_record(record)?;
         (piece.certificate.as_ref())
@@ -201,7 +203,7 @@ impl Control {
         if let ControlCommand::PublishRules(sources) = &entry.command {
             self.check_submitted_pack(context, sources, (entry.issued_at_ms, piece.chunk.log))?;
         }
-        self.check_submitted_block(context, &entry)?;
+        self.check_submitted_block(context, &entry, min_block_issue_ms)?;
         self.append_piece(context, &piece)?;
         self.history_knowledge.last_sender = None;
         self.publish_revoked_backups(context, backups);

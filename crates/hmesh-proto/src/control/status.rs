@@ -48,7 +48,12 @@ impl ControlStatus {
 
 impl Control {
     /// `reaches_other_sites` is true for a node that knows no other shore site.
-    pub fn get_status(&self, context: &Context, reaches_other_sites: bool) -> ControlStatus {
+    pub fn get_status(
+        &self,
+        context: &Context,
+        reaches_other_sites: bool,
+        min_block_issue_ms: Option<i64>,
+    ) -> ControlStatus {
         let hash = Some(self.compute_control_hash(context));
         let synchronized_links = (context.links).find_links(|link, peer| {
             link.control_hash == hash && peer.node != context.identity.node
@@ -63,8 +68,8 @@ impl Control {
             is_cut_off,
             synchronized_peer_count: peers.len(),
             clock_error_ms: context.clock_error_ms,
-            min_block_issue_ms: self.find_min_block_issue_ms(context),
             retirements: Some(self.list_retirements(context)),
+            min_block_issue_ms,
             confirmed_ms: (self.find_confirmed_ms(context))
                 .filter(|_| !is_cut_off || context.logs.history.confirmed_ms.is_some()),
         }

@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 
 use crate::Address;
 use crate::config::SiteConfig;
-use crate::log::{ANNOTATION_SCOPE, FLEET_SCOPE};
+use crate::log::{ANNOTATION_SCOPE, FLEET_SCOPE, RESPONSE_SCOPE};
 use crate::wire::{ServerList, SiteRecord, SiteStatus};
 
 const LIKELY_SEEDS: usize = 8;
@@ -164,7 +164,7 @@ impl Directory {
         let id = SiteId::from_name(&config.name);
         let has_room = self.sites.len() < MAX_SITES || self.sites.contains_key(&id);
         if !has_room
-            || [FLEET_SCOPE, ANNOTATION_SCOPE].contains(&id)
+            || [FLEET_SCOPE, ANNOTATION_SCOPE, RESPONSE_SCOPE].contains(&id)
             || config.name.len() > MAX_NAME_BYTES
         {
             return;

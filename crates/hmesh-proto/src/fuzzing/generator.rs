@@ -353,6 +353,7 @@ impl<'a> Generator<'a> {
                     Uplink,
                     Verdicts,
                     Annotations,
+                    Responses,
                     Archive,
                 ]),
                 covered: self.generate_coverage(),

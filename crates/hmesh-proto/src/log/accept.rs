@@ -1,10 +1,11 @@
 //! Admission of pieces from peers into the log store.
 
-use hmesh_identity::Role;
+use hmesh_identity::{NodeId, Role, SiteId};
 use hmesh_verdict::trust::may_write_log;
 
 use super::{
-    Appended, Chunk, ChunkId, Coverage, LogStore, MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Piece, Stream,
+    ANNOTATION_SCOPE, Appended, Chunk, ChunkId, Coverage, LogId, LogStore, MAX_CONTROL_BYTES,
+    MAX_ENTRY_BYTES, Piece, Stream,
 };
 
 /// The sealed chunks that are checked and stored together, in about 3 ms.
@@ -19,6 +20,14 @@ const MAX_NODE_CONTROL_RECORDS: usize = 256;
 /// A node answers a revocation again when the holder that had answered it is revoked.
 const ANSWERS_PER_REVOKED_KEY: usize = 4;
 const MAX_NODE_CONTROL_BYTES: usize = 8 << 10;
+
+/// The most entries that a process keeps in its own response logs of one scope. It bounds the disk space
+/// that a compromised node can take on all others.
+pub const MAX_RESPONSE_ENTRIES: u64 = 10_000;
+
+pub fn is_response_log(log: LogId) -> bool {
+    log.stream == Stream::Annotation && log.site != ANNOTATION_SCOPE
+}
 
 /// Why a piece was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +103,18 @@ impl LogStore {
         self.admit_piece(piece, true, |_, _| i64::MAX)
     }
 
+    /// Counts the entries that `origin` has in the response logs of `scope`.
+    pub fn count_response_entries(&self, scope: SiteId, origin: NodeId) -> u64 {
+        (self.select_held(scope, |log| log.origin == origin)).count_entries()
+    }
+
+    /// The limit is twice the writer's, because the writer may delete old logs first.
+    fn exceeds_response_limit(&self, piece: &Piece) -> bool {
+        let log = piece.chunk.log;
+        is_response_log(log)
+            && self.count_response_entries(log.site, log.origin) >= 2 * MAX_RESPONSE_ENTRIES
+    }
+
     fn admit_piece(
         &mut self,
         piece: &Piece,
@@ -105,6 +126,9 @@ impl LogStore {
         }
         if self.history.is_exhausted && piece.chunk.log.stream.is_evidence() {
             return Err(Refusal::OverBudget);
+        }
+        if self.exceeds_response_limit(piece) {
+            return Err(Refusal::Unauthorized);
         }
         let is_prompt = self.peripheral_node.is_none();
         if self.newly_sealed.len()

@@ -9,7 +9,7 @@ mod settlement;
 mod store;
 mod verification;
 
-pub use accept::Refusal;
+pub use accept::{MAX_RESPONSE_ENTRIES, Refusal, is_response_log};
 pub use hmesh_log::*;
 pub use hmesh_verdict::proof::{Proof, ProvenFact};
 pub use store::{Appended, LogStore};

@@ -215,6 +215,22 @@ impl Mesh {
         self.route_signals();
     }
 
+    /// Signs the annotation `payload`, and spreads it to `audience`, which keeps it until `expires_at_ms`.
+    /// Returns false if this process has reached its limit of such entries.
+    pub fn share_annotation(
+        &mut self,
+        now: Now,
+        audience: crate::Audience,
+        expires_at_ms: i64,
+        payload: Vec<u8>,
+    ) -> bool {
+        self.advance_clock(now);
+        let is_shared =
+            (self.responses).share_annotation(&mut self.context, audience, expires_at_ms, payload);
+        self.route_signals();
+        is_shared
+    }
+
     /// Answers [`crate::Output::LinesRequested`] or [`crate::Output::ApiRequested`].
     pub fn answer_lookup(&mut self, now: Now, request: RequestId, answer: LookupAnswer) {
         self.advance_clock(now);
@@ -264,9 +280,13 @@ impl Mesh {
         record: &[u8],
     ) -> Result<SubmissionId, ControlError> {
         self.advance_clock(now);
-        let result = self
-            .control
-            .handle_record(&mut self.context, &mut self.backup_holder, record);
+        let min_issue_ms = self.find_min_block_issue_ms();
+        let result = (self.control).handle_record(
+            &mut self.context,
+            &mut self.backup_holder,
+            record,
+            min_issue_ms,
+        );
         self.route_signals();
         result
     }

@@ -24,6 +24,7 @@ use crate::config::MeshConfig;
 use crate::context::{Context, ReportQueue};
 use crate::control::Control;
 use crate::control::annotations::reconcile_annotations;
+use crate::control::responses::{Responses, VerdictCopier, reconcile_response_subscriptions};
 use crate::detect::abandoned_searches::AbandonedSearches;
 use crate::detect::alert_evidence::EvidenceRepair;
 use crate::detect::decider::{Decider, Tier, get_engine};
@@ -85,6 +86,8 @@ pub struct Mesh {
     pub(crate) origin: Origin,
     pub(crate) replicator: Replicator,
     pub(crate) control: Control,
+    pub(crate) responses: Responses,
+    verdict_copier: VerdictCopier,
     pub(crate) tree: Tree,
     pub(crate) backpressure: Backpressure,
     pub(crate) lag_monitor: LagMonitor,
@@ -154,6 +157,8 @@ impl Mesh {
             uplink_budget: UplinkBudget::load(&mut context),
             context,
             replicas: Replicas::default(),
+            responses: Responses::default(),
+            verdict_copier: VerdictCopier::default(),
             tree: Tree::default(),
             backpressure: Backpressure::default(),
             lag_monitor: LagMonitor::default(),
@@ -236,6 +241,7 @@ impl Mesh {
         load_directory(&mut self.context);
         self.control.load_control(&mut self.context);
         self.route_signals();
+        self.responses.reload_logs(&self.context);
         self.report_stored(reported);
         if is_vessel_node(&self.context.identity) {
             self.shore_contact.load_report(&mut self.context);
@@ -415,6 +421,7 @@ impl Mesh {
         self.has_unfinished_work |= finder.run_slice(&mut parts);
         self.route_signals();
         self.has_unfinished_work |= self.replicas.run_partial_work(&mut self.context);
+        self.has_unfinished_work |= self.responses.run_slice(&mut self.context);
         self.has_unfinished_work |= self.run_score_slice()
             | (self.preview_sender).run_slice(
                 &mut self.context,
@@ -549,6 +556,7 @@ impl Mesh {
             .expire_subscriptions(&mut self.context, &self.replicas);
         self.replicator.request_truncated_chunks(&mut self.context);
         reconcile_annotations(&mut self.context, &mut self.replicator);
+        self.reconcile_responses();
         self.deferred_lookups.observe_core(&self.context);
         self.lookups.expire_requests(&mut self.context);
         let (finder, mut parts) = self.split_copy_finder();
@@ -556,6 +564,20 @@ impl Mesh {
         finder.reconcile_comparisons(&mut parts);
         self.flush_links();
         self.send_heartbeats();
+    }
+
+    fn reconcile_responses(&mut self) {
+        let context = &mut self.context;
+        let is_exhausted = self.uplink_budget.is_exhausted(context);
+        reconcile_response_subscriptions(context, &mut self.replicator, is_exhausted);
+        // Under an outdated pack, live entries would pass for obsolete.
+        if self.control.has_newest_pack() {
+            self.responses
+                .reconcile_responses(context, &self.replicator);
+        }
+        self.verdict_copier
+            .reconcile_copies(context, &mut self.responses);
+        self.route_signals();
     }
 
     fn run_periodic_tasks(&mut self) {
@@ -628,6 +650,7 @@ impl Mesh {
                 problems.extend(self.control.list_pending_renewals(&self.context, is_root));
                 let mut block_ids = self.control.list_block_ids(&self.context);
                 block_ids.extend(self.control.list_renewal_ids(&self.context));
+                block_ids.extend(self.responses.list_newest_ids());
                 block_ids.sort_unstable();
                 (self.health).send_reports(&mut self.context, &self.replicator, problems, block_ids)
             }

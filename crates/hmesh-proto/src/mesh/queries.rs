@@ -56,19 +56,58 @@ impl Mesh {
 
     /// Returns [`crate::ControlStatus::min_block_issue_ms`].
     pub fn find_min_block_issue_ms(&self) -> Option<i64> {
-        self.control.find_min_block_issue_ms(&self.context)
+        (self.control.find_min_block_issue_ms(&self.context))
+            .max(self.responses.find_min_issue_ms())
     }
 
     /// Returns the blocks and unblocks, or `None` if one cannot be read from the disk.
     pub fn read_blocks(&mut self) -> Option<crate::BlockSnapshot> {
-        self.control.read_blocks(&mut self.context)
+        let mut snapshot = self.control.read_blocks(&mut self.context)?;
+        self.responses.extend_snapshot(&self.context, &mut snapshot);
+        Some(snapshot)
+    }
+
+    /// Whether [`Self::read_blocks`] has the automatic blocks of the peers that this process reaches.
+    pub fn has_automatic_blocks(&self) -> bool {
+        self.responses.has_blocks(&self.context)
+    }
+
+    /// Returns a number that changes with [`Self::list_shared_annotations`], or `None` while those are being read.
+    pub fn get_shared_annotation_version(&self) -> Option<u64> {
+        self.responses.get_annotation_version()
+    }
+
+    /// Returns the valid annotations in the held response logs.
+    pub fn list_shared_annotations(&self) -> Vec<Arc<crate::SharedAnnotation>> {
+        self.responses.list_annotations()
+    }
+
+    /// Returns the names of the known vessels.
+    pub fn list_vessel_names(&self) -> Vec<String> {
+        let directory = &self.context.directory;
+        self.list_site_names(
+            directory
+                .sites
+                .keys()
+                .copied()
+                .filter(|site| directory.is_vessel(*site)),
+        )
+    }
+
+    /// Returns the retention period.
+    pub fn get_retention_ms(&self) -> i64 {
+        self.context.config.get_retention_ms()
     }
 
     /// Returns what an operator's command needs to know of this process. A node may need a few seconds
     /// after the first call to find that it is not cut off.
     pub fn poll_control_status(&mut self) -> crate::ControlStatus {
         let reaches_other_sites = self.route_check.poll_contact(&self.context);
-        self.control.get_status(&self.context, reaches_other_sites)
+        (self.control).get_status(
+            &self.context,
+            reaches_other_sites,
+            self.find_min_block_issue_ms(),
+        )
     }
 
     /// Returns [`crate::ControlStatus::confirmed_ms`], without starting a route check.

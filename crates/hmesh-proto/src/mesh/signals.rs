@@ -66,7 +66,13 @@ impl Mesh {
         }
     }
 
+    fn reload_responses(&mut self) {
+        self.responses.reload_logs(&self.context);
+        self.verdict_copier.restart_comparison();
+    }
+
     fn handle_new_rules(&mut self) {
+        self.reload_responses();
         self.origin.restart_thinning(&mut self.context);
         self.evidence_repair.restart_comparison();
         self.notifier.restart_visits();
@@ -90,6 +96,7 @@ impl Mesh {
         }
         self.ring
             .handle_revocation(&mut self.context, voids_history || !revoked.is_empty());
+        self.reload_responses();
         self.decider.forget_proven_copies();
         self.reporter.handle_revocation();
         self.decider.findings.forget_decisions();
@@ -198,7 +205,10 @@ impl Mesh {
                     Stream::Control => self
                         .control
                         .handle_control_log(&mut self.context, position.log),
-                    Stream::Annotation => self.context.schedule_sync(0),
+                    Stream::Annotation => {
+                        self.responses.add_entry(position);
+                        self.context.schedule_sync(0)
+                    }
                     // The next expiry pass reads the receipts.
                     Stream::Settlement => {}
                     _ => {
@@ -259,6 +269,8 @@ impl Mesh {
     ) {
         let site = position.log.site;
         self.evidence_repair.add_verdict(&self.context, position);
+        self.verdict_copier
+            .add_verdict(&mut self.context, position, entry);
         if let Some(episode) = self
             .replicas
             .list_verdict(position, entry)

@@ -21,7 +21,7 @@ fn submit_record(fleet: &mut Fleet, host: HostIndex, record: &[u8]) -> Result<()
 }
 
 fn list_blocked(fleet: &mut Fleet, host: HostIndex) -> Vec<String> {
-    let table = BlockTable::new(fleet.get_mesh(host).read_blocks().unwrap());
+    let table = BlockTable::new(fleet.get_mesh(host).read_blocks().unwrap(), |_| false);
     let blocks = table.iter_blocks("source.ip", fleet.now.unix_ms);
     blocks.map(|(value, _)| value.to_owned()).collect()
 }

@@ -40,6 +40,7 @@ mod read_errors;
 mod refill;
 mod relays;
 mod renewal;
+mod responses;
 mod retention;
 mod revocation;
 mod rule_changes;

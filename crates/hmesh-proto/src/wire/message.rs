@@ -40,6 +40,8 @@ pub enum Purpose {
     Annotations,
     /// A small mirror gives another site's verdicts to an archive of its own site.
     Archive,
+    /// The response logs of the fleet or of one vessel. Releases before 0.3.3 skip the subscription.
+    Responses,
 }
 
 /// A site's report on itself.

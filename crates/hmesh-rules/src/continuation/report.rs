@@ -40,6 +40,7 @@ impl ChangeReport {
         let mut report = Self::default();
         for rule in &pairing.new.identities {
             report.compare_rule(pairing, rule);
+            report.compare_response(pairing, &rule.name);
             if let Some(correlation) = pairing.new.get_correlation(rule) {
                 report.check_evidence(pairing, correlation, &recorded_fields);
             }
@@ -85,6 +86,20 @@ impl ChangeReport {
                 ": its episodes get new ids"
             };
             self.changes.push(format!("changed {subject}{note}"));
+        }
+    }
+
+    fn compare_response(&mut self, pairing: &Pairing, name: &str) {
+        let old_response = (pairing.get_predecessor(name))
+            .and_then(|old_rule| pairing.old.get_responses().get(&old_rule.name));
+        match pairing.new.get_responses().get(name) {
+            response if response == old_response => {}
+            Some(response) => self.changes.push(format!(
+                "`{name}` blocks its `{}` for {} s, also that of recent alerts",
+                response.blocked_field,
+                response.duration_ms as f64 / 1000.0
+            )),
+            None => (self.changes).push(format!("`{name}` stops blocking, and its blocks end")),
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::document::{Catalog, Document, DocumentKind, MAX_NAME_BYTES};
 use super::evidence_of::{EVIDENCE_KEY, check_followed_rules, resolve_followed_rule};
+use super::response::RESPOND_KEY;
 use super::selector::{
     check_level, get_level, is_selector, iter_selectors, list_tactics, select_rules,
 };
@@ -16,7 +17,7 @@ use crate::{
     RuleError, SiteLocal, TACTIC_FIELD,
 };
 
-const KEYS: [&str; 13] = [
+const KEYS: [&str; 14] = [
     "type",
     "rules",
     "group-by",
@@ -30,6 +31,7 @@ const KEYS: [&str; 13] = [
     "caps",
     "site-local",
     "single-source",
+    RESPOND_KEY,
 ];
 pub(super) const NOT_MONOTONE: &str = "is not monotone: missing evidence could make it true, and a node may hold only part of the evidence";
 
@@ -330,7 +332,7 @@ pub(crate) fn check_layout(document: &Document) -> Result<(), LineError> {
     for (key, node) in document.root.as_mapping("the rule")? {
         // Sigma permits custom keys at the top level, and has `generate` there.
         if KEYS.contains(&key.as_str())
-            && !matches!(key.as_str(), "generate" | "single-source")
+            && !matches!(key.as_str(), "generate" | "single-source" | RESPOND_KEY)
             && document.section.get(key).is_none()
         {
             return Err(node.build_error(format!("`{key}` must be indented inside `correlation`")));
@@ -366,11 +368,9 @@ pub(crate) fn find_recent_feature(
     })
     .or_else(|| Some(section.get("level-weights")?.build_error("`level-weights`")))
     .or_else(|| {
-        Some(
-            section
-                .get("single-source")?
-                .build_error("`single-source` inside `correlation`"),
-        )
+        ["single-source", RESPOND_KEY].into_iter().find_map(|key| {
+            Some((section.get(key)?).build_error(format!("`{key}` inside `correlation`")))
+        })
     })
     .or_else(|| {
         let field = fields.find(|field| field.is_constant() || field.name == ACCOUNT_FIELD)?;
@@ -424,7 +424,7 @@ fn parse_field_names(parent: &Node, key: &str) -> Result<Vec<String>, LineError>
     Ok(names)
 }
 
-fn parse_duration(section: &Node, key: &str) -> Result<i64, LineError> {
+pub(super) fn parse_duration(section: &Node, key: &str) -> Result<i64, LineError> {
     const UNITS_MS: [(&str, i64); 6] = [
         ("ms", 1),
         ("s", 1000),

@@ -9,6 +9,7 @@ pub(crate) mod filter;
 pub(crate) mod lists;
 pub(crate) mod modifiers;
 mod pcre;
+pub(crate) mod response;
 pub(crate) mod selector;
 mod temporal;
 pub(crate) mod yaml;

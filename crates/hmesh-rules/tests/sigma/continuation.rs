@@ -139,3 +139,27 @@ fn a_change_time_in_the_future_does_not_outlast_the_next_publication() {
         .filter_map(|rule| rule.changed_ms);
     assert_eq!(times_ms.max(), Some(5));
 }
+
+#[test]
+fn the_report_names_a_rule_that_starts_or_stops_blocking() {
+    let plain = format_pack("login", "inner", "outer");
+    let responding = plain.replace(
+        "name: outer",
+        "respond: {block: user.name, duration: 1h}\nname: outer",
+    );
+    for (texts, expected) in [
+        (
+            [&*plain, &responding],
+            "`outer` blocks its `user.name` for 3600 s, also that of recent alerts",
+        ),
+        (
+            [&responding, &plain],
+            "`outer` stops blocking, and its blocks end",
+        ),
+    ] {
+        assert_eq!(
+            publish_packs(&texts).1.report.changes,
+            [expected, "changed file test.yml"]
+        );
+    }
+}

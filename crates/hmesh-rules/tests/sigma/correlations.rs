@@ -323,3 +323,74 @@ fn the_level_gives_findings_unless_single_source_overrides_it() {
         "`single-source` must be `finding` or `ignore`, not `alert`"
     );
 }
+
+#[test]
+fn respond_blocks_a_field_of_an_alerting_rule_without_evidence_of() {
+    let compile = |top_level: &str, inside: &str, other_rule: &str| {
+        compile_text(&format!(
+            "{}name: count\n{top_level}\ncorrelation: {{type: event_count, group-by: source.ip, timespan: 1h, condition: {{gte: 2}}, {inside}}}{other_rule}",
+            format_rule("login", "{a: b}")
+        ))
+    };
+    let respond = "respond: {block: source.ip, duration: 4h}";
+    for (top_level, inside) in [
+        (respond, "rules: login"),
+        ("", &*format!("rules: login, {respond}")),
+    ] {
+        let pack = compile(top_level, inside, "").unwrap();
+        let response = &pack.get_responses()["count"];
+        assert_eq!(
+            (&*response.blocked_field, response.duration_ms),
+            ("source.ip", 14_400_000)
+        );
+        assert_eq!(pack.find_recent_feature().is_some(), top_level.is_empty());
+    }
+    let format_other = |rule| {
+        format!(
+            "\n---\nname: other\ncorrelation: {{type: event_count, rules: {rule}, group-by: source.ip, timespan: 1h, condition: {{gte: 2}}}}"
+        )
+    };
+    for (top_level, inside, other_rule, expected) in [
+        (
+            "respond: {block: user.name, duration: 4h}",
+            "rules: login",
+            "",
+            "not in `group-by`",
+        ),
+        (
+            "respond: {block: source.ip}",
+            "rules: login",
+            "",
+            "duration",
+        ),
+        (
+            "respond: {block: source.ip, duration: 400d}",
+            "rules: login",
+            "",
+            "at most 366d",
+        ),
+        (
+            "respond: {block: source.ip, for: 4h}",
+            "rules: login",
+            "",
+            "unknown key `for`",
+        ),
+        (
+            respond,
+            "rules: login",
+            &*format_other("count"),
+            "needs alerts",
+        ),
+        (
+            respond,
+            "rules: [{evidence-of: other}]",
+            &*format_other("login"),
+            "cannot be used with `evidence-of`",
+        ),
+    ] {
+        let reason = compile(top_level, inside, other_rule).unwrap_err().reason;
+        assert!(reason.contains(expected), "{reason}");
+    }
+    let builtin = hmesh_rules::RulePack::compile(&hmesh_rules::get_default_sources()).unwrap();
+    assert!(builtin.get_responses().is_empty());
+}

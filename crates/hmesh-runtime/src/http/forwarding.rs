@@ -173,7 +173,7 @@ pub async fn route_to_store(
 
 async fn serve_request(
     router: Router,
-    has_outputs: bool,
+    is_read_only: bool,
     request: ApiRequest,
 ) -> Result<Response, ApiError> {
     let mut builder = Request::builder()
@@ -191,7 +191,7 @@ async fn serve_request(
     }
     let mut request = (builder.body(Body::from(request.body))).map_err(ApiError::bad_request)?;
     // A mute would let any member silence the outputs.
-    if has_outputs && !request.method().is_safe() {
+    if is_read_only && !request.method().is_safe() {
         let message =
             "the holder of this node's alerts has outputs, so only its own users may change them";
         return Err(ApiError::new(StatusCode::FORBIDDEN, message));
@@ -219,10 +219,10 @@ async fn encode_reply(response: Response) -> Option<ApiReply> {
 /// Answers a member's `request` from `router`, which has the routes of this node's alert store.
 pub async fn answer_member(
     router: Router,
-    has_outputs: bool,
+    is_read_only: bool,
     request: ApiRequest,
 ) -> Option<ApiReply> {
-    let response = serve_request(router, has_outputs, request).await;
+    let response = serve_request(router, is_read_only, request).await;
     if let Some(reply) = encode_reply(response.into_response()).await {
         return Some(reply);
     }

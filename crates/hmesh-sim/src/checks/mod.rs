@@ -14,6 +14,7 @@ mod no_centre;
 mod no_false_alert;
 mod no_stale_view;
 mod renewals;
+mod responses;
 mod rule_changes;
 mod single_source;
 mod site_alerts;
@@ -54,6 +55,8 @@ pub struct Report {
     pub finding_count: usize,
     /// The number of alerts of rules with `evidence-of` that it lists.
     pub follower_count: usize,
+    /// The number of automatic blocks that it has in force, and of annotations in its response logs.
+    pub response_counts: [usize; 2],
     /// The time at which the console first listed the last of them.
     pub last_episode_ms: i64,
     /// The latencies of the episodes to which P2 applies.
@@ -263,6 +266,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         ("P8", no_centre::find_violations(&run)),
         ("the rules for blocks", blocks::find_violations(&run)),
         ("the rules for renewals", renewals::find_violations(&run)),
+        ("the rules for responses", responses::find_violations(&run)),
         ("evidence-of", followers::find_violations(&run)),
         ("findings", findings::find_violations(&run)),
         ("the rules for packs", rule_changes::find_violations(&run)),
@@ -282,6 +286,10 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
             .unwrap_or(0),
         violations: violations.collect(),
         follower_count: history.console_follower_alerts.len(),
+        response_counts: (history.final_responses.get(&topology.get_console()))
+            .map_or([0; 2], |responses| {
+                [responses.blocks.len(), responses.annotation_indexes.len()]
+            }),
         finding_count: history.console_findings.len(),
         episode_count: run.console_episodes.len(),
         latencies: run.latencies,

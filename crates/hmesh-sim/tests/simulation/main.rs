@@ -8,6 +8,7 @@ mod outage;
 mod overload;
 mod promises;
 mod regressions;
+mod responses;
 mod satellite;
 mod sides;
 mod slow_roles;

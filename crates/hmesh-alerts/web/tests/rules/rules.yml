@@ -82,3 +82,40 @@ correlation:
   half-life: 30m
   timespan: 1h
   condition: { gte: 100 }
+---
+title: Deleted file
+name: file_deletion
+logsource: { product: any }
+detection:
+  selection: { event.action: deletion }
+  condition: selection
+---
+title: Two deletions
+name: two_deletions
+correlation:
+  {
+    type: event_count,
+    rules: [file_deletion],
+    group-by: [user.name],
+    timespan: 1h,
+    condition: { gte: 2 },
+  }
+---
+title: Deletions on five hosts
+name: wide_deletion
+correlation:
+  type: value_count
+  rules: [file_deletion]
+  group-by: [user.name]
+  timespan: 1h
+  condition: { field: host.name, gte: 5 }
+---
+title: Destructive account
+name: destruction
+respond: { block: user.name, duration: 1h }
+correlation:
+  type: temporal
+  rules: [two_deletions, wide_deletion]
+  group-by: [user.name]
+  timespan: 1h
+  condition: two_deletions or wide_deletion

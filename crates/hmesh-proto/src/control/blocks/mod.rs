@@ -7,11 +7,13 @@
 mod table;
 mod value;
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use hmesh_api::MAX_BLOCK_RECORDS;
 use hmesh_identity::Role;
-use hmesh_verdict::alert::Timestamp;
+use hmesh_verdict::alert::{Alert, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use self::table::{BlockSnapshot, BlockTable, Unblocks};
@@ -25,7 +27,7 @@ use crate::log::LogId;
 use crate::timing::DAY_MS;
 
 /// An unblock is kept this long, so it outlasts every block that it ends.
-const MAX_DURATION_DAYS: i64 = 366;
+pub(super) const MAX_DURATION_DAYS: i64 = 366;
 const MAX_NOTE_CHARACTERS: usize = 200;
 
 /// The values that a block or an unblock names.
@@ -61,7 +63,7 @@ impl BlockList {
     }
 }
 
-/// A held block or unblock.
+/// A held block or unblock, or an automatic block.
 #[derive(Debug)]
 pub struct BlockRecord {
     /// What [`hmesh_api::Health::block_ids`] lists.
@@ -76,9 +78,16 @@ pub struct BlockRecord {
     pub expires_at_ms: Option<i64>,
     /// The sites in which it is in force. Empty means all.
     pub site_names: Vec<String>,
+    /// For an automatic block, the id, rule, entity and times of its alert.
+    pub alert: Option<Box<Alert>>,
 }
 
 impl BlockRecord {
+    /// Returns the event time of an automatic block's alert.
+    pub fn get_event_time_ms(&self) -> Option<i64> {
+        self.alert.as_ref().map(|alert| alert.event_time.0)
+    }
+
     /// Whether it is in force in the site `site_name`.
     pub fn applies_to(&self, site_name: &str) -> bool {
         self.site_names.is_empty() || self.site_names.iter().any(|name| name == site_name)
@@ -100,10 +109,25 @@ fn find_end_ms(command: &ControlCommand, issued_at_ms: i64) -> Option<i64> {
     }
 }
 
-/// Whether a record is to be deleted. Whole days make the peers' hashes change together, once a day.
+/// Whether what has no effect after `end_ms` is to be deleted. Whole days make the peers' hashes change
+/// together, once a day.
+pub(super) fn is_past_deletion(context: &Context, end_ms: i64) -> bool {
+    (context.logs.history.confirmed_ms)
+        .is_some_and(|confirmed_ms| end_ms / DAY_MS + 1 < confirmed_ms / DAY_MS)
+}
+
 pub(super) fn is_obsolete(context: &Context, command: &ControlCommand, issued_at_ms: i64) -> bool {
-    (find_end_ms(command, issued_at_ms).zip(context.logs.history.confirmed_ms))
-        .is_some_and(|(end_ms, confirmed_ms)| end_ms / DAY_MS + 1 < confirmed_ms / DAY_MS)
+    find_end_ms(command, issued_at_ms).is_some_and(|end_ms| is_past_deletion(context, end_ms))
+}
+
+/// Iterates over the addresses of this site's members, and of the other sites' seeds and servers.
+pub(super) fn iter_fleet_addresses(context: &Context) -> impl Iterator<Item = IpAddr> {
+    let members = (context.membership.list_members()).map(|(_, (_, address))| address);
+    let contacts = context.directory.sites.values().flat_map(|site| {
+        let servers = site.servers.iter().map(|(_, address)| address);
+        site.contacts.iter().chain(servers).copied()
+    });
+    members.chain(contacts).map(|address| address.ip())
 }
 
 fn check_block(
@@ -126,12 +150,7 @@ fn check_block(
     {
         return Err(format!("this server knows no site {name:?}"));
     }
-    let members = (context.membership.list_members()).map(|(_, (_, address))| address);
-    let contacts = sites().flat_map(|site| {
-        let servers = site.servers.iter().map(|(_, address)| address);
-        site.contacts.iter().chain(servers).copied()
-    });
-    let addresses = members.chain(contacts).map(|address| address.ip());
+    let addresses = iter_fleet_addresses(context);
     let exemptions = Exemptions::new(context.rules.pack().get_never_block(), addresses);
     (list.values.iter()).try_for_each(|value| exemptions.check_value(value))
 }
@@ -155,6 +174,7 @@ impl Control {
         &self,
         context: &Context,
         entry: &ControlEntry,
+        min_issue_ms: Option<i64>,
     ) -> Result<(), ControlError> {
         let refuse = |reason| Err(ControlError::InvalidBlock(reason));
         let list = match &entry.command {
@@ -188,7 +208,7 @@ impl Control {
         }
         let now_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
         if entry.issued_at_ms.abs_diff(now_ms) > MAX_CLOCK_SKEW_MS as u64
-            && Some(entry.issued_at_ms) != self.find_min_block_issue_ms(context)
+            && Some(entry.issued_at_ms) != min_issue_ms
         {
             return refuse(format!(
                 "it is dated {}, but the server's time is {}; check both clocks",
@@ -199,11 +219,11 @@ impl Control {
         Ok(())
     }
 
-    /// Returns the [`BlockRecord::id`] of each valid record, sorted.
+    /// Returns the [`BlockRecord::id`] of each valid record.
     pub fn list_block_ids(&self, context: &Context) -> Vec<u32> {
-        let mut ids = Vec::from_iter(self.iter_block_logs(context).map(compute_block_id));
-        ids.sort_unstable();
-        ids
+        self.iter_block_logs(context)
+            .map(compute_block_id)
+            .collect()
     }
 
     /// Returns the valid records, or `None` if one cannot be read.
@@ -232,6 +252,7 @@ impl Control {
                     issued_at_ms: held.issued_at_ms,
                     expires_at_ms,
                     site_names,
+                    alert: None,
                 }));
             }
             records.extend(held.block.clone());
@@ -242,6 +263,8 @@ impl Control {
             records,
             site_name: context.identity.site_name.clone(),
             rules: context.rules.clone(),
+            fleet_addresses: BTreeSet::new(),
+            annotations: Vec::new(),
         })
     }
 

@@ -1,7 +1,11 @@
 //! The blocks in force, as a function of the held records.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::sync::Arc;
+
+use hmesh_api::SharedAnnotation;
+use hmesh_verdict::alert::Alert;
 
 use super::{BlockRecord, Exemptions, canonicalize_block_value};
 
@@ -15,6 +19,10 @@ pub struct BlockSnapshot {
     pub site_name: String,
     /// Their `never_block` list also lifts earlier blocks.
     pub rules: Arc<hmesh_correlate::RuleSet>,
+    /// No automatic block may cover these.
+    pub fleet_addresses: BTreeSet<IpAddr>,
+    /// The mutes and marks that may suppress automatic blocks.
+    pub annotations: Vec<Arc<SharedAnnotation>>,
 }
 
 /// The issue time of the last unblock of each field and value.
@@ -46,15 +54,29 @@ pub struct BlockTable {
     blocks: BTreeMap<String, Vec<Block>>,
     /// The records of the snapshot.
     pub records: Vec<Arc<BlockRecord>>,
+    /// The ids of the automatic blocks among them that an annotation or an exemption suppresses.
+    pub suppressed_ids: BTreeSet<u32>,
 }
 
 impl BlockTable {
-    /// No clock enters the table.
-    pub fn new(snapshot: BlockSnapshot) -> Self {
+    /// `is_suppressed` applies the snapshot's annotations to an alert. No clock enters the table.
+    pub fn new(snapshot: BlockSnapshot, is_suppressed: impl Fn(&Alert) -> bool) -> Self {
         let unblocks = Unblocks::new(&snapshot.records);
-        let exemptions = Exemptions::new(snapshot.rules.pack().get_never_block(), [].into_iter());
-        let mut blocks = BTreeMap::<_, Vec<Block>>::new();
+        let never_block = snapshot.rules.pack().get_never_block();
+        let exemptions = Exemptions::new(never_block, [].into_iter());
+        // No server has compared an automatic block with the fleet's addresses.
+        let automatic_exemptions =
+            Exemptions::new(never_block, snapshot.fleet_addresses.into_iter());
+        let (mut blocks, mut suppressed_ids) = (BTreeMap::<_, Vec<Block>>::new(), BTreeSet::new());
         for record in &snapshot.records {
+            if let Some(alert) = &record.alert
+                && (is_suppressed(alert)
+                    || (record.list.values.iter())
+                        .any(|value| automatic_exemptions.check_value(value).is_err()))
+            {
+                suppressed_ids.insert(record.id);
+                continue;
+            }
             if record.expires_at_ms.is_none() || !record.applies_to(&snapshot.site_name) {
                 continue;
             }
@@ -75,7 +97,11 @@ impl BlockTable {
             entries.dedup_by(|later, earlier| later.0 == earlier.0);
         }
         let records = snapshot.records;
-        Self { blocks, records }
+        Self {
+            blocks,
+            records,
+            suppressed_ids,
+        }
     }
 
     /// Iterates over the fields that may have blocks.

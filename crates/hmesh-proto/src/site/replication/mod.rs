@@ -52,7 +52,9 @@ use crate::context::Context;
 use crate::detect::replicas::{Replicas, may_hold_site};
 use crate::fleet::directory::is_shore_node;
 use crate::link::{SubscriptionKey, Urgency, is_dialled};
-use crate::log::{ANNOTATION_SCOPE, ChunkId, Coverage, Stream};
+use crate::log::{
+    ANNOTATION_SCOPE, ChunkId, Coverage, RESPONSE_SCOPE, Stream, toggle_vessel_scope,
+};
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
 /// The limit of a coverage that a peer can extend: about 4 MB, and over 100 logs for each node of
@@ -73,9 +75,8 @@ impl Purpose {
     pub fn carries_stream(self, stream: Stream, to_dialler: bool) -> bool {
         match (self, stream) {
             (_, Stream::Withheld | Stream::Control) => false,
-            (Purpose::Annotations, _) | (_, Stream::Annotation) => {
-                self == Purpose::Annotations && stream == Stream::Annotation
-            }
+            (Purpose::Annotations | Purpose::Responses, _) => stream == Stream::Annotation,
+            (_, Stream::Annotation) => false,
             (Purpose::Tree | Purpose::Mirror, _) => true,
             (Purpose::Handoff, _) => !to_dialler,
             // A vessel may hold the last copy of an alert that was decided ashore.
@@ -146,6 +147,11 @@ impl Inbound {
     /// Whether the server has sent the latest chunk of each of its active logs.
     pub fn is_live(&self) -> bool {
         self.caught_up[Priority::Live as usize]
+    }
+
+    /// Whether the reconciliation at `clock_ms` has required this subscription.
+    pub fn is_required(&self, clock_ms: i64) -> bool {
+        self.required_ms == clock_ms
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -309,6 +315,12 @@ impl Replicator {
                     && is_shore_node(&context.identity)
                     && (peer.role == Role::Console || context.is_own_site(peer.site));
             }
+            Purpose::Responses => {
+                let vessel = toggle_vessel_scope(site);
+                let is_ashore = peer.role == Role::Console || is_shore_node(peer);
+                return site == RESPONSE_SCOPE
+                    || may_hold_site(context, vessel) && (is_ashore || peer.site == vessel);
+            }
             Purpose::Archive => peer.role == Role::Node && context.is_own_site(peer.site),
             Purpose::Verdicts => peer.role == Role::Console,
         };
@@ -361,7 +373,10 @@ impl Replicator {
                 self.outbound.insert(key, outbound);
                 context.links.schedule_flush(connection, Urgency::Immediate);
                 if !is_dialled(connection) {
-                    if !matches!(purpose, Purpose::Annotations | Purpose::Archive) {
+                    if !matches!(
+                        purpose,
+                        Purpose::Annotations | Purpose::Responses | Purpose::Archive
+                    ) {
                         replicas.open_replica(context, site);
                     }
                     context.request_reconciliation();

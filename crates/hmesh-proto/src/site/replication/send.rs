@@ -13,8 +13,8 @@ use super::urgency::MIN_URGENT_LEVEL;
 use super::verdict_queue::VerdictClass;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
-use crate::link::{SubscriptionKey, Urgency, is_dialled};
-use crate::log::{Appended, ChunkId, Coverage, LogStore, MAX_EXPIRED_READS, Piece};
+use crate::link::{LinkKind, SubscriptionKey, Urgency, is_dialled};
+use crate::log::{Appended, ChunkId, Coverage, LogStore, MAX_EXPIRED_READS, Piece, RESPONSE_SCOPE};
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
 const SCAN_POLL_MS: i64 = 250;
@@ -153,7 +153,15 @@ impl Replicator {
             {
                 continue;
             }
-            let priority = outbound.select_priority(change, class, is_recent, context.clock_ms);
+            // The copies of a storm's verdicts must delay no alert.
+            let priority = if change.chunk.log.site == RESPONSE_SCOPE
+                && (context.links.get(connection))
+                    .is_some_and(|link| link.kind == LinkKind::Satellite)
+            {
+                Priority::Backlog
+            } else {
+                outbound.select_priority(change, class, is_recent, context.clock_ms)
+            };
             let urgency = match outbound.purpose {
                 Purpose::Tree => class.site_urgency,
                 _ if change.chunk.log.stream.is_evidence()

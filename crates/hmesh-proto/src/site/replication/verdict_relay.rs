@@ -148,7 +148,7 @@ impl Replicator {
             .is_some_and(|(_, sent_ms)| context.clock_ms - sent_ms < PAGE_TIMEOUT_MS);
         if matches!(
             purpose,
-            Purpose::Tree | Purpose::Annotations | Purpose::Archive
+            Purpose::Tree | Purpose::Annotations | Purpose::Responses | Purpose::Archive
         ) || relay.has_pieces()
             || is_awaiting
         {

@@ -14,6 +14,7 @@ fn only_the_newest_pack_of_an_unrevoked_operator_applies() {
             &mut context,
             &mut Default::default(),
             &sign_control(signer, time_ms, command),
+            None,
         )
     };
     assert_eq!(
@@ -38,6 +39,7 @@ fn only_the_newest_pack_of_an_unrevoked_operator_applies() {
             &mut context,
             &mut Default::default(),
             &sign_control(&successor, 4, revocation),
+            None,
         )
         .unwrap();
     assert_eq!(context.rules.version(), RULES.version());
@@ -213,7 +215,7 @@ fn a_revoked_peer_can_deliver_only_a_valid_revocation_of_the_operator_that_revok
     for target in [&thief, &peer] {
         let record = sign_revocation(&owner, target, true, &[]);
         control
-            .handle_record(&mut context, &mut Default::default(), &record)
+            .handle_record(&mut context, &mut Default::default(), &record, None)
             .unwrap();
     }
     for (signer, target, is_applied) in [
@@ -239,7 +241,7 @@ fn a_pack_dated_in_the_future_is_refused_from_a_client_and_can_be_replaced() {
     let mut control = Control::new(RULES.clone());
     let future_ms = START_MS + 365 * 86_400_000;
     let future = sign_pack(&OPERATOR, future_ms, "future");
-    let result = control.handle_record(&mut context, &mut Default::default(), &future);
+    let result = control.handle_record(&mut context, &mut Default::default(), &future, None);
     assert!(matches!(result, Err(ControlError::IssuedInFuture(_))));
     assert_eq!(control.find_min_issue_ms(&context), None);
 
@@ -251,6 +253,7 @@ fn a_pack_dated_in_the_future_is_refused_from_a_client_and_can_be_replaced() {
         &mut context,
         &mut Default::default(),
         &sign_pack(&OPERATOR, min_issue_ms, "next"),
+        None,
     ))
     .unwrap();
     assert!(context.rules.find_rule("next").is_some());
@@ -265,6 +268,7 @@ fn the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs() {
             &mut context,
             &mut Default::default(),
             &sign_pack(&OPERATOR, time_ms, rule),
+            None,
         ))
         .unwrap();
     }

@@ -28,7 +28,7 @@ fn a_stored_block_and_unblock_keep_their_values() {
     ] {
         (fleet.apply_input(0, |mesh, now| mesh.submit_control(now, record))).unwrap();
     }
-    let table = crate::BlockTable::new(fleet.get_mesh(0).read_blocks().unwrap());
+    let table = crate::BlockTable::new(fleet.get_mesh(0).read_blocks().unwrap(), |_| false);
     let blocks = table.iter_blocks("source.ip", fleet.now.unix_ms);
     let blocks =
         blocks.map(|(value, record)| (value, &*record.list.reason, &*record.site_names[0]));

@@ -1,11 +1,14 @@
 //! The commands behind the blocks: which sites have each, and an analyst's new one.
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
 use axum::{Extension, Json};
 use hmesh_alerts::{ApiError, UserName};
 use hmesh_proto::{
-    BlockList, BlockRecord, ControlCommand, SiteReport, Timestamp, Unblocks,
+    BlockList, BlockRecord, ControlCommand, REPORTED_BLOCK_COUNT, SiteReport, Timestamp, Unblocks,
     canonicalize_block_field, canonicalize_block_value,
 };
 use serde::Deserialize;
@@ -20,12 +23,48 @@ pub const PATH: &str = "/v1/blocks/commands";
 const MAX_LISTED_COMMANDS: usize = 1000;
 const MAX_LISTED_VALUES: usize = 10;
 
-/// Returns the names of the sites in the scope of `record` that have reported it, or else have not.
-fn list_sites<'a>(sites: &'a [SiteReport], record: &BlockRecord, has_record: bool) -> Vec<&'a str> {
+/// The records that a site has reported.
+struct SiteRecords<'a> {
+    report: &'a SiteReport,
+    /// A site reports only its newest automatic blocks. Those with an earlier event time count as applied.
+    applied_before_ms: Option<i64>,
+}
+
+impl<'a> SiteRecords<'a> {
+    fn new(report: &'a SiteReport, event_times_ms: &HashMap<u32, i64>) -> Self {
+        let ids = report.health.block_ids.iter();
+        let mut times_ms = Vec::from_iter(ids.filter_map(|id| event_times_ms.get(id).copied()));
+        times_ms.sort_unstable();
+        // This server may lack some of the reported blocks.
+        let applied_before_ms = times_ms.into_iter().nth_back(REPORTED_BLOCK_COUNT / 2);
+        Self {
+            report,
+            applied_before_ms,
+        }
+    }
+
+    fn has_record(&self, record: &BlockRecord) -> bool {
+        self.report
+            .health
+            .block_ids
+            .binary_search(&record.id)
+            .is_ok()
+            || (record.get_event_time_ms())
+                .is_some_and(|time_ms| Some(time_ms) <= self.applied_before_ms)
+    }
+}
+
+/// Returns the names of the sites in the scope of `record` that have it, or else lack it.
+fn list_sites<'a>(
+    sites: &[SiteRecords<'a>],
+    record: &BlockRecord,
+    has_record: bool,
+) -> Vec<&'a str> {
     (sites.iter())
-        .filter(|site| record.applies_to(&site.site))
-        .filter(|site| site.health.block_ids.binary_search(&record.id).is_ok() == has_record)
-        .map(|site| site.site.as_str())
+        .filter(|site| {
+            record.applies_to(&site.report.site) && site.has_record(record) == has_record
+        })
+        .map(|site| site.report.site.as_str())
         .collect()
 }
 
@@ -36,7 +75,20 @@ fn describe_commands(
     selected: Option<(String, String)>,
 ) -> Vec<Value> {
     let (unblocks, mut commands) = (Unblocks::new(&table.records), Vec::new());
-    for record in table.records.iter().rev() {
+    let event_times_ms = (table.records.iter())
+        .filter_map(|record| Some((record.id, record.get_event_time_ms()?)))
+        .collect();
+    let sites = &Vec::from_iter(
+        sites
+            .iter()
+            .map(|report| SiteRecords::new(report, &event_times_ms)),
+    );
+    let get_creation_ms =
+        |record: &BlockRecord| record.get_event_time_ms().unwrap_or(record.issued_at_ms);
+    let mut records = Vec::from_iter(table.records.iter().rev());
+    records.retain(|record| record.alert.is_none() || !table.suppressed_ids.contains(&record.id));
+    records.sort_by_key(|record| Reverse(get_creation_ms(record)));
+    for record in records {
         let (field, lacking) = (&record.list.field, list_sites(sites, record, false));
         let is_current = |value: &str| match record.expires_at_ms {
             Some(end_ms) => end_ms > *unix_ms && !unblocks.has_ended(record, value),
@@ -52,10 +104,11 @@ fn describe_commands(
                 "field": field,
                 "values": values[..values.len().min(MAX_LISTED_VALUES)],
                 "value_count": values.len(),
-                "created_at": Timestamp(record.issued_at_ms),
+                "created_at": Timestamp(get_creation_ms(record)),
                 "expires_at": record.expires_at_ms.map(Timestamp),
                 "created_by": record.created_by,
                 "reason": record.list.reason,
+                "alert_id": record.alert.as_ref().map(|alert| &alert.id),
                 "applied_sites": list_sites(sites, record, true),
                 "lacking_sites": lacking,
             }));

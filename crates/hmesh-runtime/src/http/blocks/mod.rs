@@ -4,22 +4,25 @@ mod bouncer;
 mod commands;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use hmesh_alerts::ApiError;
-use hmesh_proto::{BlockTable, Timestamp, canonicalize_block_field};
+use hmesh_alerts::{ApiError, Suppressions};
+use hmesh_proto::{BlockSnapshot, BlockTable, Mesh, Timestamp, canonicalize_block_field};
 use serde::Serialize;
 
 use super::parameters::Parameters;
 use super::routes::wait_for_fleet_records;
-use crate::driver::{MeshHandle, get_unix_ms};
+use crate::driver::{MeshHandle, RETRY_INTERVAL, get_unix_ms};
 
 /// The paths that a firewall's token may read.
 pub const FIREWALL_PATHS: [&str; 3] = ["/v1/blocks", "/v1/decisions", "/v1/decisions/stream"];
+
+const AUTOMATIC_BLOCKS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The table and the time at which a request reads it.
 #[derive(Clone)]
@@ -44,22 +47,46 @@ async fn run_blocking<T: Send + 'static>(
     (tokio::task::spawn_blocking(compute).await).map_err(ApiError::unavailable)
 }
 
+fn build_table(snapshot: BlockSnapshot) -> BlockTable {
+    let suppressions = Suppressions::new(&snapshot.annotations, &snapshot.site_name);
+    BlockTable::new(snapshot, |alert| suppressions.covers_alert(alert))
+}
+
 impl Blocks {
     /// Returns the time of most peers' clocks.
     fn get_unix_ms(&self) -> i64 {
         get_unix_ms() - self.mesh.run_query(|mesh| mesh.get_clock_error_ms())
     }
 
+    async fn read_snapshot(&self) -> Result<BlockSnapshot, ApiError> {
+        let read_blocks = |mesh: &mut Mesh| mesh.has_automatic_blocks().then(|| mesh.read_blocks());
+        let deadline = Instant::now() + AUTOMATIC_BLOCKS_TIMEOUT;
+        loop {
+            match self.mesh.run_query(read_blocks) {
+                Some(snapshot) => {
+                    return snapshot.ok_or_else(|| {
+                        ApiError::unavailable("a block cannot be read from the disk")
+                    });
+                }
+                None if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+                None => {
+                    return Err(ApiError::unavailable(
+                        "the server is still loading the automatic blocks",
+                    ));
+                }
+            }
+        }
+    }
+
     /// Fails while records may be missing, because a firewall would lift the blocks that a list lacks.
     async fn load_view(&self) -> Result<BlockView, ApiError> {
         wait_for_fleet_records(&self.mesh).await?;
+        let snapshot = self.read_snapshot().await?;
         let mut cache = self.cache.lock().await;
-        let snapshot = (self.mesh.run_query(|mesh| mesh.read_blocks()))
-            .ok_or_else(|| ApiError::unavailable("a block cannot be read from the disk"))?;
         let version = snapshot.version;
         let table = match &*cache {
             Some((cached_version, table)) if *cached_version == version => table.clone(),
-            _ => Arc::new(run_blocking(|| BlockTable::new(snapshot)).await?),
+            _ => Arc::new(run_blocking(|| build_table(snapshot)).await?),
         };
         *cache = Some((version, table.clone()));
         let unix_ms = self.get_unix_ms();
@@ -92,6 +119,8 @@ struct ListedBlock<'a> {
     expires_at: Option<Timestamp>,
     created_by: &'a str,
     reason: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    alert_id: Option<&'a str>,
 }
 
 #[derive(Serialize)]
@@ -131,6 +160,7 @@ async fn list_blocks(
             expires_at: record.expires_at_ms.map(Timestamp),
             created_by: &record.created_by,
             reason: &record.list.reason,
+            alert_id: record.alert.as_ref().map(|alert| alert.id.as_str()),
         }));
         Json(BlockListing { blocks }).into_response()
     })

@@ -1,0 +1,380 @@
+//! Automatic blocks, and the response logs that carry them.
+
+use hmesh_correlate::{Extractor, RuleSource};
+use hmesh_event::{Parser, ParserOptions};
+use hmesh_verdict::{Verdict, VerdictBody};
+use serde_bytes::ByteBuf;
+
+use super::revocation::build_revocation;
+use super::*;
+use crate::encoding::encode_versioned;
+use crate::log::{MAX_RESPONSE_ENTRIES, RESPONSE_SCOPE, Refusal};
+use crate::{Audience, BlockList, BlockTable};
+
+const FAILURE: &str = "{title: failure, name: failure, detection: {selection: {event.action: failure}, condition: selection}}";
+const RESPOND: &str = "respond: {block: source.ip, duration: 4h},";
+const ATTACKER: &str = "203.0.113.9";
+const SITES: [(&str, usize); 4] = [
+    ("port-a", 2),
+    ("vessel-a", 5),
+    ("vessel-b", 1),
+    ("port-b", 1),
+];
+const VESSEL: [HostIndex; 2] = [2, 3];
+const OTHER_VESSEL: HostIndex = 7;
+
+fn format_rule(name: &str, key: &str, listed: &str, threshold: u32) -> String {
+    format!(
+        "{{title: {name}, name: {name}, level: high, {key} correlation: {{type: event_count, rules: [{listed}], \
+         group-by: [source.ip], timespan: 1h, condition: {{gte: {threshold}}}}}}}"
+    )
+}
+
+fn publish_rules(fleet: &mut Fleet, rules: &[String]) {
+    let text = [FAILURE, &rules.join("\n---\n")].join("\n---\n");
+    let sources = vec![RuleSource {
+        path: "rules.yml".to_owned(),
+        text,
+    }];
+    fleet
+        .submit_command(fleet.console, ControlCommand::PublishRules(sources))
+        .unwrap();
+    fleet.run_for(TIMELY_MS);
+}
+
+fn start_fleet() -> Fleet {
+    let mut fleet = Fleet::start_with_leaves(&SITES);
+    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 2)]);
+    fleet
+}
+
+/// Fails one login from `address` at each of `hosts`.
+fn submit_failures(fleet: &mut Fleet, hosts: &[HostIndex], address: &str) {
+    submit_dated_failures(fleet, hosts, address, fleet.now.unix_ms);
+}
+
+fn submit_dated_failures(fleet: &mut Fleet, hosts: &[HostIndex], address: &str, newest_ms: i64) {
+    for (index, &host) in hosts.iter().enumerate() {
+        let time_ms = newest_ms - index as i64;
+        let line = format!(
+            r#"{{"@timestamp":"{}","event.action":"failure","source.ip":"{address}","host.name":"host-{host}"}}"#,
+            crate::Timestamp(time_ms)
+        );
+        let mut parser = Parser::new(ParserOptions::default());
+        let event = parser
+            .parse_line(line.as_bytes(), time_ms)
+            .unwrap()
+            .unwrap();
+        let mut observations = Vec::new();
+        Extractor::new(fleet.get_mesh(host).get_rules())
+            .extract_observations(&event, &mut observations);
+        fleet.submit_observations(host, &observations);
+    }
+}
+
+fn list_blocked(fleet: &mut Fleet, host: HostIndex) -> Vec<String> {
+    let now_ms = fleet.now.unix_ms + fleet.hosts[host].clock_offset_ms;
+    assert!(fleet.get_mesh(host).has_automatic_blocks(), "host {host}");
+    let table = BlockTable::new(fleet.get_mesh(host).read_blocks().unwrap(), |_| false);
+    (table
+        .iter_blocks("source.ip", now_ms)
+        .map(|(value, _)| value.to_owned()))
+    .collect()
+}
+
+#[track_caller]
+fn assert_blocked_everywhere(fleet: &mut Fleet, expected: &[&str]) {
+    for host in 0..=fleet.console {
+        assert_eq!(list_blocked(fleet, host), expected, "host {host}");
+    }
+}
+
+fn count_entries(fleet: &mut Fleet, host: HostIndex) -> u64 {
+    let logs = &fleet.get_mesh(host).context.logs;
+    logs.select_held(RESPONSE_SCOPE, |_| true).count_entries()
+}
+
+/// Returns the first verdict of `rule` that the console lists.
+fn find_verdict(fleet: &Fleet, rule: &str) -> Vec<u8> {
+    let mut outcomes = fleet.hosts[fleet.console].outcomes.values();
+    let proof = outcomes.find_map(|outcome| match outcome {
+        VerdictOutcome::Accepted { alert, proof }
+        | VerdictOutcome::Finding {
+            finding: alert,
+            proof,
+        } => (alert.rule == rule).then(|| proof.clone()),
+        _ => None,
+    });
+    proof.unwrap()
+}
+
+/// Makes `host` copy `verdict` without a check.
+fn append_copy(fleet: &mut Fleet, host: HostIndex, verdict: Vec<u8>) {
+    let entry = encode_versioned(1, &(0u8, ByteBuf::from(verdict)));
+    fleet.apply_input(host, |mesh, now| {
+        mesh.advance_clock(now);
+        mesh.context
+            .append_entries(RESPONSE_SCOPE, Stream::Annotation, [entry]);
+    });
+    fleet.run_for(TIMELY_MS);
+}
+
+#[test]
+fn one_copy_of_a_verdict_blocks_everywhere_until_its_end_and_is_then_deleted() {
+    let mut fleet = start_fleet();
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    submit_failures(&mut fleet, &[0, 8], "203.0.113.10");
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &["203.0.113.10", ATTACKER]);
+    fleet.run_for(30_000);
+    assert_eq!(count_entries(&mut fleet, OTHER_VESSEL), 2);
+    (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = 4 * HOUR_MS);
+    assert_blocked_everywhere(&mut fleet, &[]);
+    (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = 3 * DAY_MS);
+    fleet.run_for(130_000);
+    for host in 0..=fleet.console {
+        assert_eq!(count_entries(&mut fleet, host), 0, "host {host}");
+    }
+}
+
+#[test]
+fn an_unblock_ends_every_verdict_of_its_episode_but_no_later_attack() {
+    let mut fleet = start_fleet();
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    fleet.run_for(TIMELY_MS);
+    let unblock = ControlCommand::Unblock(BlockList::new("source.ip", [ATTACKER]).unwrap());
+    fleet.submit_command(OTHER_VESSEL, unblock).unwrap();
+    let body = Verdict::decode(&find_verdict(&fleet, "guess"))
+        .unwrap()
+        .body;
+    let detected_ms = fleet.now.unix_ms + 1000;
+    let second_verdict = VerdictBody {
+        detected_ms,
+        ..body
+    }
+    .sign(&fleet.get_credentials(0));
+    append_copy(&mut fleet, 0, second_verdict);
+    assert_blocked_everywhere(&mut fleet, &[]);
+
+    restart_fleet_after(&mut fleet, 2 * HOUR_MS);
+    assert_blocked_everywhere(&mut fleet, &[]);
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &[ATTACKER]);
+}
+
+#[test]
+fn events_that_are_dated_ahead_block_at_once_and_an_unblock_ends_that() {
+    let mut fleet = start_fleet();
+    let time_ms = fleet.now.unix_ms + 5 * HOUR_MS;
+    submit_dated_failures(&mut fleet, &VESSEL, ATTACKER, time_ms);
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &[ATTACKER]);
+    let unblock = ControlCommand::Unblock(BlockList::new("source.ip", [ATTACKER]).unwrap());
+    (fleet.apply_input(fleet.console, |mesh, now| {
+        mesh.submit_own_command(now, unblock)
+    }))
+    .unwrap();
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &[]);
+}
+
+#[test]
+fn a_block_follows_the_pack_the_fleet_s_addresses_and_a_revocation() {
+    let mut fleet = Fleet::start_with_leaves(&SITES);
+    publish_rules(&mut fleet, &[format_rule("guess", "", "failure", 2)]);
+    let seed_address = get_address(0).ip().to_string();
+    for address in [ATTACKER, &seed_address] {
+        submit_failures(&mut fleet, &[OTHER_VESSEL, 8], address);
+    }
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &[]);
+    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 2)]);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(count_entries(&mut fleet, 0), 2);
+    assert_blocked_everywhere(&mut fleet, &[ATTACKER]);
+
+    for (threshold, expected) in [(3, &[][..]), (2, &[ATTACKER])] {
+        publish_rules(
+            &mut fleet,
+            &[format_rule("guess", RESPOND, "failure", threshold)],
+        );
+        assert_blocked_everywhere(&mut fleet, expected);
+    }
+
+    let revocation = build_revocation(fleet.get_identity(OTHER_VESSEL), true);
+    fleet.submit_command(0, revocation).unwrap();
+    fleet.run_for(TIMELY_MS);
+    for host in (0..=fleet.console).filter(|host| *host != OTHER_VESSEL) {
+        assert!(list_blocked(&mut fleet, host).is_empty(), "host {host}");
+    }
+}
+
+#[test]
+fn the_core_copies_a_verdict_whose_decider_has_not() {
+    let mut fleet = start_fleet();
+    fleet.stop_host(fleet.console);
+    let mut deciders = Vec::from_iter(2..7);
+    for &host in &deciders {
+        let node = fleet.get_identity(host).node;
+        let has_decided = std::cell::Cell::new(false);
+        fleet.add_filter(host, move |_, payload| {
+            if let Payload::Pieces(_, pieces) = payload {
+                let is_own = |piece: &Piece, stream| {
+                    piece.chunk.log.origin == node && piece.chunk.log.stream == stream
+                };
+                has_decided.set(
+                    has_decided.get() || pieces.iter().any(|piece| is_own(piece, Stream::Verdict)),
+                );
+                pieces.retain(|piece| !(has_decided.get() && is_own(piece, Stream::Annotation)));
+            }
+            true
+        });
+    }
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    fleet.run_for(1000);
+    deciders.retain(|host| count_entries(&mut fleet, *host) > 0);
+    assert_eq!(deciders.len(), 1);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(list_blocked(&mut fleet, OTHER_VESSEL), [ATTACKER]);
+}
+
+/// Covers N135: a node alone can raise a verified alert of a rule with `evidence-of`.
+#[test]
+fn no_verdict_that_one_node_can_sign_alone_causes_a_block() {
+    let mut fleet = Fleet::start_with_leaves(&SITES);
+    let first_rule = format_rule("first", "", "failure", 2);
+    let follower = format_rule("guess", "", "{evidence-of: first}", 2);
+    let single = format_rule("single", "", "failure", 3);
+    publish_rules(&mut fleet, &[first_rule.clone(), follower, single]);
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    submit_failures(&mut fleet, &[VESSEL[0]; 3], "203.0.113.10");
+    fleet.run_for(3 * TIMELY_MS);
+    let (attested, finding) = (
+        find_verdict(&fleet, "guess"),
+        find_verdict(&fleet, "single"),
+    );
+    let rules = [
+        first_rule,
+        format_rule("guess", RESPOND, "failure", 2),
+        format_rule("single", RESPOND, "failure", 3),
+    ];
+    publish_rules(&mut fleet, &rules);
+
+    let (body, credentials) = (
+        Verdict::decode(&finding).unwrap().body,
+        fleet.get_credentials(VESSEL[0]),
+    );
+    let as_alert = VerdictBody {
+        is_finding: false,
+        ..body
+    }
+    .sign(&credentials);
+    let mut body = Verdict::decode(&find_verdict(&fleet, "first"))
+        .unwrap()
+        .body;
+    body.rule = fleet
+        .get_mesh(0)
+        .get_rules()
+        .find_rule("single")
+        .unwrap()
+        .clone();
+    (body.key.rule, body.score, body.fact_count) = (body.rule.id(), 3.0, 3);
+    let sample = body.sign(&credentials);
+    let mut check_verdict = |verdict: &[u8]| {
+        let checked = fleet.get_mesh(0).context.check_verdict(verdict).unwrap();
+        (checked.is_complete, checked.body.rule.id())
+    };
+    let (attested_state, sample_state) = (check_verdict(&attested), check_verdict(&sample));
+    assert!(attested_state.0 && !sample_state.0);
+    assert!(
+        fleet
+            .get_mesh(0)
+            .get_rules()
+            .get_response(attested_state.1)
+            .is_some()
+    );
+    for verdict in [attested, finding, as_alert, sample] {
+        append_copy(&mut fleet, VESSEL[0], verdict);
+    }
+    assert_eq!(count_entries(&mut fleet, OTHER_VESSEL), 4);
+    assert_blocked_everywhere(&mut fleet, &[]);
+}
+
+fn list_payloads(fleet: &mut Fleet, host: HostIndex) -> Vec<u8> {
+    let annotations = fleet.get_mesh(host).list_shared_annotations();
+    let mut payloads = Vec::from_iter(annotations.iter().map(|annotation| annotation.payload[0]));
+    payloads.sort_unstable();
+    payloads
+}
+
+#[test]
+fn beyond_its_budget_a_vessel_blocks_locally_and_its_response_logs_wait_for_the_next_day() {
+    let mut fleet = Fleet::create(&[("port", 2), ("vessel", 2)]);
+    for host in VESSEL {
+        fleet.hosts[host].config.uplink_daily_budget_mib = Some(4);
+    }
+    fleet.start_hosts();
+    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 2)]);
+    fleet.apply_input(VESSEL[0], |mesh, _| mesh.record_wan_bytes(4 << 20));
+    fleet.run_for(TIMELY_MS);
+    let (audience, console) = (
+        Audience::Vessel(fleet.get_identity(VESSEL[0]).site),
+        fleet.console,
+    );
+    for (host, payload) in [(console, 1), (VESSEL[1], 2)] {
+        fleet.apply_input(host, |mesh, now| {
+            mesh.share_annotation(now, audience, i64::MAX, vec![payload])
+        });
+    }
+    submit_failures(&mut fleet, &[0, 1], "203.0.113.10");
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    fleet.run_for(4 * TIMELY_MS);
+    assert_eq!(list_blocked(&mut fleet, VESSEL[0]), [ATTACKER]);
+    assert_eq!(list_blocked(&mut fleet, 0), ["203.0.113.10", ATTACKER]);
+    assert_eq!(
+        [console, VESSEL[0]].map(|host| list_payloads(&mut fleet, host)),
+        [[1], [2]]
+    );
+
+    (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = DAY_MS);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(
+        [console, VESSEL[0]].map(|host| list_payloads(&mut fleet, host)),
+        [[1, 2]; 2]
+    );
+}
+
+#[test]
+fn a_node_writes_only_a_bounded_number_of_entries_and_only_for_its_own_vessel() {
+    let mut fleet = Fleet::start(&SITES);
+    let credentials = fleet.get_credentials(OTHER_VESSEL);
+    let foreign_scope = crate::log::toggle_vessel_scope(fleet.get_identity(VESSEL[0]).site);
+    let sign_entry = |site, epoch| {
+        let log = crate::LogId {
+            site,
+            ..build_log_id(&credentials, Stream::Annotation, epoch)
+        };
+        sign_piece(&credentials, log, Entries::from_iter([&[0][..]]))
+    };
+    let logs = &mut fleet.get_mesh(0).context.logs;
+    let mut accept_piece = |piece: &Piece, held_count| {
+        let refusal = logs.accept_piece(piece, |_, _| i64::MAX).err();
+        logs.held.insert(piece.chunk.log, 0..held_count);
+        refusal
+    };
+    for scope in [foreign_scope, crate::log::ANNOTATION_SCOPE] {
+        assert_eq!(
+            accept_piece(&sign_entry(scope, 1), 0),
+            Some(Refusal::Unauthorized)
+        );
+    }
+    assert_eq!(
+        accept_piece(&sign_entry(RESPONSE_SCOPE, 1), 2 * MAX_RESPONSE_ENTRIES),
+        None
+    );
+    assert_eq!(
+        accept_piece(&sign_entry(RESPONSE_SCOPE, 2), 0),
+        Some(Refusal::Unauthorized)
+    );
+}
