@@ -34,7 +34,7 @@ A server dates a command after every block that it holds, so an unblock also end
 ## What a compromised node can do
 
 It can sign events of its own, so one matching event at another node is enough for a verified alert. That is inherent in two sources, and is why no built-in rule responds.
-With `evidence-of` it would need no other node ([N135](../bugs/trust/N135-attested-evidence.md)). So such a rule cannot have `respond`, and every proof is checked
+One node signs the evidence of an alert, and the verdict that follows it lacks the proof of that alert ([N135](../bugs/trust/N135-attested-evidence.md)). So such a rule cannot have `respond`, and every proof is checked
 against the rule in use, whatever version its verdict carries.
 
 The first version accepted any rule that the node knew, as an alert's check does. Two of the first 47 simulated seeds then ended with different blocks on two nodes:

@@ -1,8 +1,11 @@
-//! The links between the repository's Markdown pages.
+//! The links between the repository's Markdown pages, and the commands of the tutorial.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+
+use crate::harness::{EXECUTABLE, expect_success};
 
 const REPOSITORY: &str = env!("CARGO_MANIFEST_DIR");
 
@@ -63,4 +66,33 @@ fn every_link_leads_to_a_file_and_a_heading() {
         }
     }
     assert!(broken_links.is_empty(), "{broken_links:#?}");
+}
+
+#[test]
+#[ignore = "needs curl and jq"]
+fn the_tutorial_s_commands_lead_to_an_alert_and_a_block() {
+    let blocks = include_str!("../../docs/tutorial.md")
+        .split("```bash\n")
+        .skip(1);
+    let script = String::from_iter(blocks.filter_map(|block| block.split("```").next()));
+    let directory = tempfile::tempdir().unwrap();
+    let binary_directory = Path::new(EXECUTABLE).parent().unwrap().display();
+    let run_script = |script: &str| {
+        let mut command = Command::new("timeout");
+        command
+            .args(["90", "bash", "-euo", "pipefail", "-c", script])
+            .current_dir(&directory);
+        command.env(
+            "PATH",
+            format!("{binary_directory}:{}", std::env::var("PATH").unwrap()),
+        );
+        command.output().unwrap()
+    };
+    let output = run_script(&script);
+    run_script("hmesh cluster down --dir fleet");
+    let stdout = expect_success(output);
+    assert!(
+        stdout.contains("\n203.0.113.9\n") && stdout.contains("warnings: 0"),
+        "{stdout}"
+    );
 }

@@ -239,7 +239,7 @@ fn the_core_copies_a_verdict_whose_decider_has_not() {
     assert_eq!(list_blocked(&mut fleet, OTHER_VESSEL), [ATTACKER]);
 }
 
-/// Covers N135: a node alone can raise a verified alert of a rule with `evidence-of`.
+/// Covers N135: a node alone can sign the whole proof of a rule with `evidence-of`.
 #[test]
 fn no_verdict_that_one_node_can_sign_alone_causes_a_block() {
     let mut fleet = Fleet::start_with_leaves(&SITES);
