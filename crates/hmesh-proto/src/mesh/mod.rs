@@ -490,6 +490,7 @@ impl Mesh {
                 &mut self.route_check,
             );
             self.route_signals();
+            (self.replicator).reconcile_deferred_backlog(&mut self.context);
             self.preview_sender.reconcile_preview(
                 &mut self.context,
                 &mut self.replicator,

@@ -1,8 +1,9 @@
 //! Keeps a vessel from uploading its history to a new mirror, which gets it from the other mirrors.
 //!
-//! The new mirror adds their coverage to its own when it answers the gateway. It answers again if
-//! their transfers end incomplete, so the rest still comes from the vessel. Each answer makes the
-//! gateway repeat what is in flight, so a mirror that is not synchronized defers its first.
+//! The new mirror adds their coverage to its own when it answers the gateway, and names that of a later
+//! transfer in an `Omit`. It answers again if a transfer ends incomplete, so the rest still comes from the
+//! vessel. Each answer makes the gateway repeat what is in flight, so a mirror that is not synchronized
+//! defers its first.
 
 use hmesh_api::ConnectionId;
 use hmesh_identity::SiteId;
@@ -12,7 +13,7 @@ use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::link::{SubscriptionKey, get_site_keys};
 use crate::log::Coverage;
-use crate::wire::Purpose;
+use crate::wire::{Message, Purpose, SyncMessage};
 
 /// Fewer entries cost the uplink less than a second answer.
 const MIN_EXPECTED_ENTRIES: u64 = 1024;
@@ -78,8 +79,8 @@ impl Replicator {
         self.inbound.insert(key, inbound);
     }
 
-    /// Sends the deferred answers to the gateways of `site`. Answers again if a transfer has begun,
-    /// or has ended or stopped making progress while incomplete.
+    /// Sends the deferred answers to the gateways of `site`. Claims a transfer that has begun, and
+    /// answers again if one has ended or stopped making progress while incomplete.
     pub fn reconcile_expected(&mut self, context: &mut Context, replicas: &Replicas, site: SiteId) {
         let active_ms = replicas
             .get_replica(&site)
@@ -100,23 +101,34 @@ impl Replicator {
             let is_due = if inbound.is_answer_deferred {
                 is_coverage_known || context.clock_ms - inbound.started_ms >= MAX_ANSWER_DEFERRAL_MS
             } else {
-                has_changed && self.is_claim_outdated(context, site, &inbound.claimed)
+                has_changed && self.is_claim_unmet(context, site, &inbound.claimed)
             };
             if is_due {
                 self.start_subscription(context, (site, uplink), Purpose::Uplink);
+            } else if has_changed && !inbound.is_answer_deferred {
+                self.extend_claim(context, (site, uplink));
             }
         }
     }
 
-    /// Whether `claimed` lacks much of what other mirrors are sending, or has positions that have
-    /// neither arrived nor are expected.
-    fn is_claim_outdated(&self, context: &Context, site: SiteId, claimed: &Coverage) -> bool {
-        let mut expected = Coverage::default();
-        self.add_expected(site, &mut expected);
+    /// Whether `claimed` has positions that have neither arrived nor are expected.
+    fn is_claim_unmet(&self, context: &Context, site: SiteId, claimed: &Coverage) -> bool {
         let mut covered = context.logs.select_covered(site, |_| true);
-        covered.extend(expected.iter());
-        expected.subtract(claimed);
-        !covered.is_superset(claimed) || expected.count_entries() >= MIN_EXPECTED_ENTRIES
+        self.add_expected(site, &mut covered);
+        !covered.is_superset(claimed)
+    }
+
+    /// Tells the gateway of the subscription `key` to omit what other mirrors have begun to send.
+    fn extend_claim(&mut self, context: &mut Context, key: SubscriptionKey) {
+        let mut expected = Coverage::default();
+        self.add_expected(key.0, &mut expected);
+        if let Some(inbound) = self.inbound.get_mut(&key) {
+            expected.subtract(&inbound.claimed);
+            inbound.claimed.extend(expected.iter());
+            if !expected.is_empty() {
+                (context.links).send(key.1, Message::Sync(key.0, SyncMessage::Omit(expected)));
+            }
+        }
     }
 }
 

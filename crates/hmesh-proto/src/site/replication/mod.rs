@@ -7,6 +7,7 @@
 
 mod announcement;
 mod backlog_source;
+mod deferred_backlog;
 mod duplicate_verdicts;
 mod early_upload;
 mod expected;
@@ -113,6 +114,8 @@ pub struct Inbound {
     offer: BacklogOffer,
     /// What has arrived from others since a gateway was last told what this mirror holds.
     superseded: Coverage,
+    /// When a part of `superseded` was last reported during a backlog.
+    superseded_report_ms: i64,
     /// Whether `superseded` has a new log or a backlog of another mirror, which the vessel may have lost.
     has_unreported_history: bool,
     /// What the mirror has yet to send, once this gateway has considered a refill on this subscription.
@@ -136,6 +139,7 @@ impl Inbound {
             sketched: None,
             offer: BacklogOffer::default(),
             superseded: Coverage::default(),
+            superseded_report_ms: i64::MIN / 2,
             has_unreported_history: false,
             refill: None,
             is_refill_outdated: false,
@@ -186,6 +190,7 @@ pub struct Replicator {
     is_evidence_paused: bool,
     recent_chunks: RecentChunks,
     live_changes: LiveChanges,
+    silent_members: deferred_backlog::RecentlySilentMembers,
     resend_requests: BTreeMap<(ChunkId, ConnectionId), receive::ResendRequest>,
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
+use super::deferred_backlog::DeferredBacklog;
 use super::duplicate_verdicts::DuplicateVerdicts;
 use super::filter::LeafFilter;
 use super::urgent_upload::UrgentUpload;
@@ -116,6 +117,7 @@ pub struct Outbound {
     /// The same in order of time, including heads that have been sent since.
     head_queue: VecDeque<(i64, ChunkId)>,
     pub(super) backlog: Coverage,
+    pub(super) deferred: DeferredBacklog,
     pub(super) duplicate_verdicts: DuplicateVerdicts,
     /// Positions that the peer held at the subscription and this node lacked. They are not relayed.
     held_by_peer: Coverage,
@@ -203,6 +205,7 @@ impl Outbound {
             last_classes: [0; 2],
             diverted_logs: BTreeMap::new(),
             backlog: missing,
+            deferred: DeferredBacklog::default(),
             duplicate_verdicts: DuplicateVerdicts::default(),
             held_by_peer,
             verdict_relay: VerdictRelay::new(site, covered),
@@ -273,6 +276,7 @@ impl Outbound {
         let chunks = self.live.iter().zip(self.live.keys().skip(1));
         let full_chunks = chunks.filter(|((chunk, _), next)| chunk.log == next.log);
         self.backlog.count_entries()
+            + self.deferred.positions.count_entries()
             + self.duplicate_verdicts.postponed.len() as u64
             + self.verdicts[Priority::Backlog as usize].len() as u64
             + full_chunks
@@ -375,6 +379,27 @@ impl Outbound {
         });
     }
 
+    /// Returns whether this subscription carries `change`, and if so records a log that the peer may not know.
+    fn accept_change(&mut self, change: &Appended) -> bool {
+        let log = change.chunk.log;
+        let range = change.chunk.get_range(change.offsets.clone());
+        let is_carried = self.carries_log(log) && !self.held_by_peer.contains_range(log, &range);
+        if is_carried && change.is_new_log {
+            for logs in &mut self.unknown_logs {
+                logs.insert(log);
+            }
+        }
+        is_carried
+    }
+
+    /// Queues a change with new entries for the end of the deferral.
+    pub(super) fn defer_change(&mut self, change: &Appended) {
+        let (log, range) = (change.chunk.log, change.chunk.get_range(change.offsets.clone()));
+        if self.accept_change(change) && !self.omitted.contains_range(log, &range) {
+            self.deferred.positions.insert(log, range);
+        }
+    }
+
     /// Queues a change. Returns whether this subscription carries it.
     pub fn queue_change(
         &mut self,
@@ -385,14 +410,10 @@ impl Outbound {
     ) -> bool {
         let log = change.chunk.log;
         let range = change.chunk.get_range(change.offsets.clone());
-        if !self.carries_log(log) || self.held_by_peer.contains_range(log, &range) {
+        if !self.accept_change(change) {
             return false;
         }
-        if change.is_new_log {
-            for logs in &mut self.unknown_logs {
-                logs.insert(log);
-            }
-        }
+        self.deferred.release_chunk(change.chunk, &mut self.backlog);
         if let Some(class) = verdict
             && self.verdicts[priority as usize].push_verdict(class, change.chunk)
         {
@@ -440,6 +461,7 @@ impl Outbound {
     /// Keeps `positions` out of the backlog. Returns false if they exceed the limit.
     pub fn omit_positions(&mut self, positions: &Coverage) -> bool {
         self.backlog.subtract(positions);
+        self.deferred.positions.subtract(positions);
         let is_within_limit = is_within_range_limit(&self.omitted, positions);
         if is_within_limit {
             self.omitted.extend(positions.iter());
@@ -509,6 +531,7 @@ impl Outbound {
 
     /// Moves what the backlog has of `chunk` to the live channel.
     fn promote_chunk(&mut self, chunk: ChunkId) {
+        self.deferred.release_chunk(chunk, &mut self.backlog);
         let range = chunk.get_range_from(0);
         if self.backlog.intersect(chunk.log, range).next().is_some() {
             self.queue_head(chunk);

@@ -153,6 +153,15 @@ impl Replicator {
             {
                 continue;
             }
+            if priority == Priority::Backlog
+                && outbound.is_satellite_upload()
+                && !change.offsets.is_empty()
+                && self.silent_members.contains(change.chunk.log.origin)
+                && outbound.deferred.admit_change(context)
+            {
+                outbound.defer_change(change);
+                continue;
+            }
             // The copies of a storm's verdicts must delay no alert.
             let priority = if change.chunk.log.site == RESPONSE_SCOPE
                 && (context.links.get(connection))
