@@ -12,7 +12,7 @@ use crate::link::{Link, LinkKind};
 use crate::placement::{REPLICA_COUNT, get_mirror_subject, rank_replicas};
 use crate::routing::rank_servers;
 use crate::site::replication::Replicator;
-use crate::wire::{Priority, Reach};
+use crate::wire::Priority;
 
 /// A shore site is passed over for [`SITE_BACKOFF_MS`] after this many failures in a row.
 const MAX_SITE_FAILURES: u32 = 2;
@@ -21,30 +21,6 @@ const SITE_BACKOFF_MS: i64 = 60_000;
 const REVOKED_DIAL_INTERVAL_MS: i64 = 10_000;
 /// Its pause after the shore has confirmed the revocation. Each handshake costs a metered link 7 kB.
 const REJECTION_BACKOFF_MS: i64 = 300_000;
-
-/// Returns those of `connections` whose peers take what they receive furthest: to a console, and
-/// then to most of the shore.
-pub(super) fn select_best_reach(
-    context: &Context,
-    connections: &[ConnectionId],
-) -> Vec<ConnectionId> {
-    let iter_links = || {
-        (connections.iter())
-            .filter_map(|connection| Some((*connection, context.links.get(*connection)?)))
-    };
-    let is_in_majority = |link: &Link| link.peer_reach == Some(Reach::Shore);
-    // A console has links to only some servers of a side.
-    let has_majority_console =
-        iter_links().any(|(_, link)| is_in_majority(link) && link.has_peer_console);
-    let get_rank = |link: &Link| {
-        let has_console = link.has_peer_console || has_majority_console && is_in_majority(link);
-        (has_console, link.peer_reach)
-    };
-    let best_rank = iter_links().map(|(_, link)| get_rank(link)).max();
-    iter_links()
-        .filter_map(|(connection, link)| (Some(get_rank(link)) == best_rank).then_some(connection))
-        .collect()
-}
 
 /// Returns the first `count` addresses in `sites` that are not backed off, in the order of this vessel's mirrors.
 fn rank_mirror_addresses(context: &Context, sites: &[SiteId], count: usize) -> Vec<SocketAddr> {

@@ -9,6 +9,7 @@ mod budget;
 mod contact;
 mod dial_schedule;
 mod links;
+mod reach;
 mod search;
 mod side_uploads;
 
@@ -21,7 +22,7 @@ use hmesh_identity::{NodeId, SiteId};
 pub use self::budget::UplinkBudget;
 pub use self::contact::ShoreContact;
 use self::dial_schedule::{DialSchedule, STARTING_RANK};
-use self::links::select_best_reach;
+use self::reach::{UplinkReach, select_best_reach};
 use self::side_uploads::SideUploads;
 pub use self::side_uploads::{announce_reached_sites, handle_reached_sites};
 use crate::context::Context;
@@ -73,6 +74,7 @@ pub struct Gateway {
     /// When this node was last not ready.
     starting_ms: i64,
     dial_schedule: DialSchedule,
+    reach: UplinkReach,
     /// Set until the mirror has answered.
     early_upload: Option<EarlyUpload>,
     side_uploads: SideUploads,
@@ -270,13 +272,14 @@ impl Gateway {
             })
     }
 
-    /// Returns the best link for the uplink, and whether it has been heard since the last failure.
+    /// Returns the best link for the uplink, and whether it has been heard since the last failure. `current`
+    /// is the present one.
     fn select_uplink(
         &self,
         context: &Context,
         replicator: &Replicator,
-        current: Option<ConnectionId>,
-        mirrors: &[ConnectionId],
+        (current, is_reach_sufficient): (Option<ConnectionId>, bool),
+        all_mirrors: &[ConnectionId],
         shore_links: &[ConnectionId],
     ) -> Option<(ConnectionId, bool)> {
         let outage_ms = context.clock_ms - self.outage_start_ms;
@@ -293,19 +296,15 @@ impl Gateway {
                 .get_uplink_last_received_ms(context, replicator)
                 .is_none()
             && current.is_some_and(|current| !self.is_dialled_since_outage(context, current));
-        let is_reach_sufficient = |connection: ConnectionId| {
-            (context.links.get(connection)).is_some_and(|link| link.peer_reach.is_none())
-                || select_best_reach(context, &[mirrors, &[connection]].concat())
-                    .contains(&connection)
-        };
+        let mirrors = select_best_reach(context, all_mirrors);
         let choices = [
             (shore_links.iter().copied()).find(|connection| {
                 needs_handshake && self.is_dialled_since_outage(context, *connection)
             }),
             current.filter(|connection| {
-                mirrors.contains(connection)
-                    || self.is_uplink_recent(context, replicator, *connection)
-                        && is_reach_sufficient(*connection)
+                is_reach_sufficient
+                    && (all_mirrors.contains(connection)
+                        || self.is_uplink_recent(context, replicator, *connection))
             }),
             mirrors
                 .iter()
@@ -357,13 +356,15 @@ impl Gateway {
             .take_answered_address()
             .or(self.answered_address);
         let rank = self.update_gateway_rank(context, replicator);
-        let (all_mirrors, shore_links) = self.require_mirror_links(context, replicator, rank);
-        let mirrors = select_best_reach(context, &all_mirrors);
+        let (mirrors, shore_links) = self.require_mirror_links(context, replicator, rank);
         self.dial_while_revoked(context);
         let current = self.review_uplink(context, replicator, rank == 0);
         self.reconciled_ms = context.clock_ms;
+        let is_reach_sufficient =
+            current.is_some_and(|current| self.reach.review_uplink(context, current, &mirrors));
+        let reviewed = (current, is_reach_sufficient);
         let (uplink, is_responsive) =
-            (self.select_uplink(context, replicator, current, &mirrors, &shore_links))
+            (self.select_uplink(context, replicator, reviewed, &mirrors, &shore_links))
                 .filter(|_| rank == 0)
                 .unzip();
         // An answered subscription runs until its lease ends, by when its successor is answered.
