@@ -63,6 +63,9 @@ use crate::wire::{Message, Priority, Purpose, SyncMessage};
 const MAX_PEER_RANGES: usize = 65_536;
 /// How long a subscription outlives its need, so that its replacement can start first.
 const LEASE_MS: i64 = 1500;
+/// An upload that ends with more in flight closes its link, whose queue would compete with the next upload.
+/// A 512 kbit/s link carries this in a round trip.
+const MAX_ABANDONED_BYTES: u64 = 48 << 10;
 /// Sending this many chunks takes at most 4 s at 64 kbit/s.
 const MAX_URGENT_CHUNKS: usize = 32;
 
@@ -262,7 +265,14 @@ impl Replicator {
 
     pub fn end_subscription(&mut self, context: &mut Context, key: SubscriptionKey) {
         self.inbound.remove(&key);
-        self.outbound.remove(&key);
+        let was_upload =
+            (self.outbound.remove(&key)).is_some_and(|outbound| outbound.is_satellite_upload());
+        let queued_bytes = (context.links.get(key.1)).map_or(0, |link| {
+            link.count_bytes_in_flight(Priority::Live) + link.count_bytes_in_flight(Priority::Backlog)
+        });
+        if was_upload && queued_bytes > MAX_ABANDONED_BYTES {
+            return context.close_link(key.1, false);
+        }
         context
             .links
             .send(key.1, Message::Sync(key.0, SyncMessage::Unsubscribe));
