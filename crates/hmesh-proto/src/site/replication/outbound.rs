@@ -87,6 +87,8 @@ pub struct Outbound {
     pub(super) is_evidence_paused: bool,
     /// Whether the gateway sends the summaries of what waits on this upload.
     pub(super) has_preview: bool,
+    /// Whether the last flush has left something in the live queue.
+    pub(super) is_live_behind: bool,
     /// The logs that the peer may not know, for each priority: the channels overtake each other.
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
     /// The next `EvidenceFollows`, which precedes all further live pieces.
@@ -186,6 +188,7 @@ impl Outbound {
             head_deferral_ms: 0,
             is_evidence_paused: false,
             has_preview: false,
+            is_live_behind: false,
             deferred_heads_ms: FxHashMap::default(),
             head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
@@ -240,10 +243,10 @@ impl Outbound {
         self.purpose == Purpose::Tree
     }
 
-    /// Returns the evidence of the backlog, and with `includes_live` that of the live queue. A range may
-    /// reach beyond the entries of an open chunk.
-    pub(super) fn list_unsent_evidence(&self, includes_live: bool) -> Coverage {
-        let live = (self.live.iter().filter(|_| includes_live))
+    /// Returns the evidence of the backlog, and of the live queue unless that leaves with each flush. A range
+    /// may reach beyond the entries of an open chunk.
+    pub(super) fn list_unsent_evidence(&self) -> Coverage {
+        let live = (self.live.iter().filter(|_| self.is_live_behind))
             .map(|(chunk, pending)| (chunk.log, chunk.get_range_from(pending.offset)));
         (self.backlog.iter().chain(live))
             .filter(|(log, _)| log.stream.is_evidence())
@@ -617,7 +620,14 @@ impl Outbound {
     /// The backlog channel uses what remains of the link.
     pub(super) fn yields_to_preview(&self, link: &Link) -> bool {
         self.is_evidence_paused
-            || self.has_preview && link.exceeds_live_share(PREVIEW_WINDOW_DIVISOR)
+            || self.has_preview
+                && (self.is_live_behind || self.has_backlog(link))
+                && link.exceeds_live_share(PREVIEW_WINDOW_DIVISOR)
+    }
+
+    /// Whether the backlog channel of `link` has something to send or in flight.
+    pub(super) fn has_backlog(&self, link: &Link) -> bool {
+        self.has_pending(Priority::Backlog) || link.count_bytes_in_flight(Priority::Backlog) > 0
     }
 
     /// Whether verdicts wait for the backlog channel, other than duplicates.

@@ -275,10 +275,8 @@ impl Replicator {
             .filter(|link| link.has_window(priority))
         {
             // The transport serves the live channel first, so routine evidence must leave room.
-            let has_backlog = outbound.has_pending(Priority::Backlog)
-                || link.count_bytes_in_flight(Priority::Backlog) > 0;
             let is_routine_held = priority == Priority::Live
-                && has_backlog
+                && outbound.has_backlog(link)
                 && (!outbound.has_storm() && link.is_live_congested()
                     || !outbound.is_evidence_paused && outbound.yields_to_preview(link));
             let admission = LiveAdmission {
@@ -322,6 +320,7 @@ impl Replicator {
             send_expired_positions(context, key, skipped.positions);
         }
         if priority == Priority::Live && outbound.is_satellite_upload() {
+            outbound.is_live_behind = outbound.has_pending(Priority::Live);
             outbound.divert_busy_logs(context.clock_ms);
         }
         if !outbound.has_pending(priority)

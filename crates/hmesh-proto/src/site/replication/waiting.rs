@@ -16,10 +16,7 @@ impl Replicator {
         connection: ConnectionId,
     ) -> Option<Coverage> {
         let outbound = self.outbound.get(&(context.identity.site, connection))?;
-        // On a link with room, live evidence leaves with the next flush.
-        let link = context.links.get(connection)?;
-        let includes_live = link.is_live_congested() || outbound.yields_to_preview(link);
-        let unsent = outbound.list_unsent_evidence(includes_live);
+        let unsent = outbound.list_unsent_evidence();
         (outbound.is_satellite_upload()).then(|| context.logs.held.select_common(&unsent))
     }
 
