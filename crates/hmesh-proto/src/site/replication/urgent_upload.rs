@@ -2,6 +2,7 @@
 //! with everything that an owner needs to prove them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{Contribution, Engine, Fact, Rate, TokenBucket};
@@ -37,9 +38,9 @@ pub struct UrgentUpload {
     /// Queued on the subscription too, which sends them if the budget does not suffice.
     pub(super) chunks: BTreeSet<ChunkId>,
     contributions: Vec<Contribution>,
-    /// The pieces that a lost packet may still hold up, by [`Priority`]: the stream's position before
-    /// each, its chunk and its offset.
-    unacknowledged: [VecDeque<(u64, ChunkId, u8)>; 2],
+    /// The pieces that a lost packet or the transport's queue may still hold up, by [`Priority`]: the stream's
+    /// position before each, its chunk and its offsets.
+    unacknowledged: [VecDeque<(u64, ChunkId, Range<u8>)>; 2],
     /// The entries that the last head sent of each recent chunk covers.
     signed_counts: FxHashMap<ChunkId, u8>,
     /// For evidence and for verdicts.
@@ -54,7 +55,8 @@ impl UrgentUpload {
             self.record_head(piece);
         }
         let sent_bytes = link.flows[priority as usize].get_sent_bytes();
-        self.unacknowledged[priority as usize].push_back((sent_bytes, piece.chunk, piece.offset));
+        let offsets = piece.offset..piece.offset + piece.entries.iter().count() as u8;
+        self.unacknowledged[priority as usize].push_back((sent_bytes, piece.chunk, offsets));
     }
 
     fn record_head(&mut self, piece: &Piece) {
@@ -106,8 +108,24 @@ impl UrgentUpload {
         let pieces = self.unacknowledged.iter().flatten();
         pieces
             .filter(|piece| piece.1 == chunk)
-            .map(|piece| piece.2)
+            .map(|piece| piece.2.start)
             .min()
+    }
+
+    /// Iterates over the chunks and offsets that the backlog channel of `link` has yet to deliver. The
+    /// transport serves that channel last, so they can wait there for many seconds.
+    pub(super) fn iter_queued_backlog(&self, link: &Link) -> impl Iterator<Item = (ChunkId, Range<u8>)> {
+        let acknowledged_bytes = link.flows[Priority::Backlog as usize].get_acknowledged_bytes();
+        (self.unacknowledged[Priority::Backlog as usize].iter())
+            .filter(move |(start, ..)| *start >= acknowledged_bytes)
+            .map(|(_, chunk, offsets)| (*chunk, offsets.clone()))
+    }
+
+    /// Forgets the earlier pieces of `chunk`, which another piece has overtaken.
+    pub(super) fn forget_pieces(&mut self, chunk: ChunkId) {
+        for pieces in &mut self.unacknowledged {
+            pieces.retain(|piece| piece.1 != chunk);
+        }
     }
 
     pub(super) fn has_budget(&self, link: &Link, is_verdict: bool, clock_ms: i64) -> bool {
@@ -158,9 +176,7 @@ fn send_batch(
     );
     for piece in &pieces {
         upload.record_head(piece);
-        for unacknowledged in &mut upload.unacknowledged {
-            unacknowledged.retain(|(_, chunk, _)| *chunk != piece.chunk);
-        }
+        upload.forget_pieces(piece.chunk);
     }
 }
 

@@ -16,7 +16,12 @@ impl Replicator {
         connection: ConnectionId,
     ) -> Option<Coverage> {
         let outbound = self.outbound.get(&(context.identity.site, connection))?;
-        let unsent = outbound.list_unsent_evidence();
+        let mut unsent = outbound.list_unsent_evidence();
+        let queued = (outbound.urgent_upload).iter_queued_backlog(context.links.get(connection)?);
+        unsent.extend(
+            (queued.filter(|(chunk, _)| chunk.log.stream.is_evidence()))
+                .map(|(chunk, offsets)| (chunk.log, chunk.get_range(offsets))),
+        );
         (outbound.is_satellite_upload()).then(|| context.logs.held.select_common(&unsent))
     }
 
@@ -48,20 +53,24 @@ impl Replicator {
         }
     }
 
-    /// Sends `chunk` with its head on the live channel now, if a part of it is still unsent.
+    /// Sends `chunk` with its head on the live channel now, if a part of it still waits.
     pub fn send_requested_chunk(
         &mut self,
         context: &mut Context,
         key: SubscriptionKey,
         chunk: ChunkId,
     ) -> Option<()> {
-        let outbound =
-            (self.outbound.get_mut(&key)).filter(|outbound| outbound.has_unsent_part(chunk))?;
+        let link = context.links.get(key.1)?;
+        let outbound = self.outbound.get_mut(&key).filter(|outbound| {
+            outbound.has_unsent_part(chunk)
+                || (outbound.urgent_upload.iter_queued_backlog(link)).any(|queued| queued.0 == chunk)
+        })?;
         // The mirror takes a chunk only in order, and the backlog channel may still hold its start.
         let offset = outbound.urgent_upload.find_unacknowledged_offset(chunk);
         outbound.queue_head(chunk);
         let piece = outbound.take_urgent_piece(chunk, offset, &mut context.logs)?;
         let (link, mut batch) = (context.links.get_mut(key.1)?, Vec::new());
+        outbound.urgent_upload.forget_pieces(chunk);
         (outbound.urgent_upload).record_piece(link, Priority::Live, &piece);
         (link.flows[Priority::Live as usize].encoder).put_piece(&piece, &mut batch);
         context.counters.requested_chunks += 1;
