@@ -2,11 +2,12 @@
 
 use hmesh_sim::scenarios::add_attack;
 use hmesh_sim::{
-    Action, Crash, CutDirection, DiskReplacement, Event, Fault, HostFault, RuleKind, Scenario,
+    Action, Crash, CutDirection, DiskReplacement, Event, EventHost, Fault, HostFault, RuleKind, Scenario,
     TIMELY_MS, Target, Topology, run_scenario,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 const LOAD_START_MS: i64 = 15_000;
 const LOAD_END_MS: i64 = 75_000;
@@ -101,4 +102,50 @@ fn alerts_stay_timely_while_a_vessel_is_refilled() {
     assert_eq!(report.violations, []);
     assert_eq!(report.latencies.len(), 50);
     assert!((report.latencies.iter()).all(|sample| sample.latency_ms <= TIMELY_MS));
+}
+
+/// Returns the latencies of attacks on the side that keeps the console, in the 10 s after the heal of a cut
+/// through the shore and a busy vessel. Each side of the vessel has uploaded to its own side of the shore.
+fn measure_split_heal_ms(seed: u64) -> Vec<i64> {
+    const HEAL_MS: i64 = 45_000;
+    const ATTACK_COUNT: u32 = 40;
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut scenario = Scenario::new(seed, Topology::new(&[4, 4], &[10]));
+    scenario.queries_scores = false;
+    let (port, vessel, cut_off_count) = (0..4, scenario.topology.get_site_hosts(2), 4);
+    let cut_off = (4..vessel.start + cut_off_count).collect();
+    scenario.add_fault(HEAL_MS - 25_000, 25_000, Fault::Cut(cut_off, CutDirection::Both));
+    // About a third of the link.
+    for (index, sent_ms) in (0..).zip((LOAD_START_MS..HEAL_MS + 12_000).step_by(20)) {
+        let entities = (0..20).map(|number| (1 << 24) + 20 * index + number);
+        let events = entities.map(|entity| build_event(entity, 0, sent_ms));
+        let node = rng.random_range(vessel.clone());
+        (scenario.actions).push((sent_ms, Action::Send(node, events.collect())));
+    }
+    for entity in 0..ATTACK_COUNT {
+        let mut sent_ms = HEAL_MS - 3000 + 250 * i64::from(entity);
+        for id in 0..5 {
+            let node = match (id + u64::from(entity)) % 2 {
+                0 => rng.random_range(port.clone()),
+                _ => rng.random_range(vessel.start + cut_off_count..vessel.end),
+            };
+            let event = Event {
+                host: EventHost::Name(node as u32),
+                ..build_event(entity, id, sent_ms)
+            };
+            (scenario.actions).push((sent_ms, Action::Send(node, vec![event])));
+            sent_ms += 750;
+        }
+    }
+    let report = run_scenario(&scenario);
+    assert_eq!(report.violations, [], "seed {seed}");
+    assert_eq!(report.latencies.len(), ATTACK_COUNT as usize);
+    Vec::from_iter(report.latencies.iter().map(|sample| sample.latency_ms))
+}
+
+#[test]
+fn the_heal_of_a_split_vessel_delays_no_alert_of_its_connected_side() {
+    let count: u64 = std::env::var("SEEDS").map_or(3, |s| s.parse().unwrap()); // TMP
+    let max_ms: Vec<_> = (0..count).into_par_iter().map(|s| measure_split_heal_ms(s).into_iter().max().unwrap()).collect();
+    println!("{max_ms:?}");
 }

@@ -15,13 +15,18 @@ use crate::log::{ChunkId, Coverage};
 /// Covers the reconnection of the mirrors after the same heal, and the transit of their report.
 const DEFERRAL_MS: i64 = 3000;
 
-/// When each member was last silent, for [`DEFERRAL_MS`].
+/// What suggests that another gateway of this vessel uploads.
 #[derive(Default)]
-pub(super) struct RecentlySilentMembers(BTreeMap<NodeId, i64>);
+pub(super) struct OtherUplinks {
+    /// When each member was last silent, for [`DEFERRAL_MS`].
+    silent_members_ms: BTreeMap<NodeId, i64>,
+    has_successor: bool,
+}
 
-impl RecentlySilentMembers {
-    pub(super) fn contains(&self, node: NodeId) -> bool {
-        self.0.contains_key(&node)
+impl OtherUplinks {
+    /// Whether another gateway may upload the entries of `origin`, or have done so.
+    pub(super) fn may_carry(&self, origin: NodeId) -> bool {
+        self.has_successor || self.silent_members_ms.contains_key(&origin)
     }
 }
 
@@ -51,8 +56,9 @@ impl DeferredBacklog {
 
 impl Replicator {
     /// On a gateway, records the silent members, and queues the deferred positions that are due.
-    pub fn reconcile_deferred_backlog(&mut self, context: &mut Context) {
-        let (clock_ms, RecentlySilentMembers(members)) = (context.clock_ms, &mut self.silent_members);
+    pub fn reconcile_deferred_backlog(&mut self, context: &mut Context, is_demoted: bool) {
+        self.other_uplinks.has_successor = is_demoted;
+        let (clock_ms, members) = (context.clock_ms, &mut self.other_uplinks.silent_members_ms);
         members.retain(|_, silent_ms| clock_ms - *silent_ms < DEFERRAL_MS);
         for ((_, connection), outbound) in &mut self.outbound {
             if !outbound.is_satellite_upload() {

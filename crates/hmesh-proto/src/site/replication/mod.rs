@@ -193,7 +193,7 @@ pub struct Replicator {
     is_evidence_paused: bool,
     recent_chunks: RecentChunks,
     live_changes: LiveChanges,
-    silent_members: deferred_backlog::RecentlySilentMembers,
+    other_uplinks: deferred_backlog::OtherUplinks,
     resend_requests: BTreeMap<(ChunkId, ConnectionId), receive::ResendRequest>,
 }
 

@@ -141,6 +141,7 @@ impl Replicator {
             let is_urgent = verdict.map_or(class.fleet_urgency == Urgency::Urgent, |_| is_recent);
             self.live_changes.record_change(context, change, is_urgent);
         }
+        let is_old = priority == Priority::Backlog || verdict.is_some() && !is_recent;
         for connection in self.recipients.iter_connections(change.chunk.log) {
             let Some(outbound) = self.outbound.get_mut(&(change.chunk.log.site, connection)) else {
                 continue;
@@ -153,10 +154,10 @@ impl Replicator {
             {
                 continue;
             }
-            if priority == Priority::Backlog
+            if is_old
                 && outbound.is_satellite_upload()
                 && !change.offsets.is_empty()
-                && self.silent_members.contains(change.chunk.log.origin)
+                && self.other_uplinks.may_carry(change.chunk.log.origin)
                 && outbound.deferred.admit_change(context)
             {
                 outbound.defer_change(change);

@@ -68,12 +68,12 @@ impl UrgentUpload {
     }
 
     /// Adds the chunks with the newest facts of the urgent keys, unless their heads have been sent. With
-    /// `has_preview`, those in the `backlog` stay there.
+    /// `has_preview`, those in the `backlog` stay there. The mirror probably has the `deferred` ones.
     fn add_earlier_chunks(
         &mut self,
         context: &Context,
         engine: &mut Engine,
-        backlog: &Coverage,
+        [backlog, deferred]: [&Coverage; 2],
         has_preview: bool,
     ) {
         for Contribution { key, time_ms, .. } in self.contributions.drain(..) {
@@ -84,9 +84,9 @@ impl UrgentUpload {
             let times_ms = time_ms - horizon_ms..time_ms + horizon_ms;
             for fact in engine.load_facts(&key, times_ms, MAX_EARLIER_FACTS) {
                 let position = Position::from(fact.source);
-                let is_deferred =
+                let is_left_to_preview =
                     has_preview || fact.contribution.time_ms < context.unix_ms - MAX_BACKLOG_AGE_MS;
-                if !(is_deferred && backlog.contains(position))
+                if !(is_left_to_preview && backlog.contains(position) || deferred.contains(position))
                     && self.signed_counts.get(&position.get_chunk()) <= Some(&position.get_offset())
                 {
                     self.chunks.insert(position.get_chunk());
@@ -233,7 +233,8 @@ impl Replicator {
         {
             let upload = &mut outbound.urgent_upload;
             if let Some(engine) = replicas.get_engine(site) {
-                upload.add_earlier_chunks(context, engine, &outbound.backlog, outbound.has_preview);
+                let waiting = [&outbound.backlog, &outbound.deferred.positions];
+                upload.add_earlier_chunks(context, engine, waiting, outbound.has_preview);
             }
             let chunks = Vec::from_iter(std::mem::take(&mut upload.chunks));
             for batch in chunks.chunk_by(|left, right| {
