@@ -8,6 +8,7 @@ mod delivery_window;
 mod dialling;
 mod heartbeat;
 mod pacing;
+mod repeats;
 mod shares;
 mod site_status_cursor;
 mod state;
@@ -166,6 +167,7 @@ impl Links {
             link.awaiting_ms.get_or_insert(self.clock_ms);
         }
         link.sent_ms = self.clock_ms;
+        self.schedule_repeat(connection, &message, &payload);
         self.commands.push_back(NetworkCommand::Send {
             connection,
             channel: message.get_channel(),

@@ -9,6 +9,7 @@ use hmesh_identity::{Identity, NodeId, SiteId};
 
 use super::delivery_window::DeliveryWindow;
 use super::is_dialled;
+use super::repeats::Repeats;
 use super::urgent::UrgentFlow;
 use crate::timing::SATELLITE_ROUND_TRIP_MS;
 use crate::wire::{Decoder, Encoder, Message, Priority, Reach, Sketch};
@@ -151,6 +152,7 @@ pub struct Link {
     /// Since when a satellite link has been silent. Roles treat it as failed until it is heard.
     pub(super) stalled_ms: Option<i64>,
     pub urgent_flow: Option<Box<UrgentFlow>>,
+    pub(super) repeats: Option<Box<Repeats>>,
     pub(super) required_ms: i64,
     pub(super) sent_ms: i64,
     pub(super) heartbeat_ms: i64,
@@ -203,6 +205,7 @@ impl Link {
             delivery_window: None,
             stalled_ms: None,
             urgent_flow: None,
+            repeats: None,
             required_ms: clock_ms,
             sent_ms: clock_ms,
             heartbeat_ms: clock_ms,

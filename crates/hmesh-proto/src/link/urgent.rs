@@ -18,7 +18,7 @@ const FRAGMENT_BYTES: usize = 1100;
 /// Datagrams that are further ahead are ignored; their copies follow on the stream.
 const MAX_EARLY_FRAGMENTS: u64 = 64;
 /// The copy takes another packet, late enough to escape 100 ms of loss.
-const COPY_DELAY_MS: i64 = 120;
+pub(super) const COPY_DELAY_MS: i64 = 120;
 
 #[derive(Default)]
 pub struct UrgentFlow {

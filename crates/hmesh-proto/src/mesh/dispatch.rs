@@ -55,6 +55,9 @@ impl Mesh {
         self.context
             .links
             .record_receipt(connection, &message, payload.len());
+        if (self.context.links).is_second_copy(connection, &message, payload) {
+            return;
+        }
         // A site is live only if it can be dialled. A closed minority says nothing about its open nodes.
         let is_side_closed =
             (self.context.links.get(connection)).is_some_and(|link| link.is_peer_side_closed);

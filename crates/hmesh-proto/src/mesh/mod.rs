@@ -703,6 +703,7 @@ impl Mesh {
         let is_feed_scanning =
             !connections.is_empty() && self.feed_server.is_sending_snapshot(self.context.clock_ms);
         for connection in connections {
+            self.context.links.send_due_repeats(connection);
             let has_sent_first = self.control.flush_upload(&mut self.context, connection);
             let has_sent_copies = self.context.links.send_urgent_copies(connection);
             let has_sent_preview = (self.preview_sender).flush_preview(
