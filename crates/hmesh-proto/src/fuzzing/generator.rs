@@ -780,6 +780,15 @@ impl<'a> Generator<'a> {
                 contacts: this.generate_list(Self::generate_address),
             })),
             25 => Message::Control(self.generate_control_message()),
+            24 if self.generate_value() && self.generate_value() => {
+                Message::UrgentParity(crate::wire::Parity {
+                    first_index: id,
+                    fragment_count: self.generate_value::<u8>() % 4,
+                    length: self.generate_value::<u16>() % 16,
+                    ends_batch: self.generate_value(),
+                    bytes: self.generate_list(Self::generate_value::<u8>).into(),
+                })
+            }
             24 if self.generate_value() => Message::Urgent {
                 is_copy: self.generate_value(),
                 fragment: crate::wire::Fragment {

@@ -93,6 +93,12 @@ impl Mesh {
             Message::Heartbeat { .. } => {}
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
             Message::Urgent { fragment, .. } => self.handle_fragment(connection, fragment),
+            Message::UrgentParity(parity) => {
+                let flow = self.context.links.get_urgent_flow(connection);
+                if let Some(fragment) = flow.and_then(|flow| flow.restore_fragment(parity)) {
+                    self.handle_fragment(connection, fragment)
+                }
+            }
             Message::Sync(site, SyncMessage::PartlyExpired(expiry)) => {
                 let is_from_feed = self.ring.get_feed_link(site) == Some(connection);
                 self.route_partial_expiry((site, connection), expiry, is_from_feed)

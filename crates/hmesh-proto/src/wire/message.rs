@@ -367,6 +367,16 @@ pub struct Fragment {
     pub bytes: ByteBuf,
 }
 
+/// The exclusive or of some consecutive fragments.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Parity {
+    pub first_index: u64,
+    pub fragment_count: u8,
+    pub length: u16,
+    pub ends_batch: bool,
+    pub bytes: ByteBuf,
+}
+
 /// Keeps the index of a variant that an earlier release sends. It decodes as [`Message::Unknown`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Removed {}
@@ -491,6 +501,8 @@ pub enum Message {
         id: u64,
         delays_seconds: Vec<(Position, Option<u32>)>,
     },
+    /// A datagram that restores a lost `Urgent` one. Releases before 0.3.3 skip it.
+    UrgentParity(Parity),
 }
 
 impl Message {
@@ -553,6 +565,7 @@ impl Message {
     pub fn get_channel(&self) -> Channel {
         match (self, self.get_priority()) {
             (Message::Heartbeat { .. } | Message::Urgent { .. }, None) => Channel::Datagram,
+            (Message::UrgentParity(_), _) => Channel::Datagram,
             (_, None) => Channel::Control,
             (_, Some(Priority::Live)) => Channel::Live,
             (_, Some(Priority::Backlog)) => Channel::Backlog,
