@@ -13,7 +13,7 @@ use crate::fleet::directory::is_vessel_node;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::summaries::SummaryServer;
 use crate::fleet::uplink::Gateway;
-use crate::link::{LOOPBACK, TRANSIT_MS, is_dialled};
+use crate::link::{LOOPBACK, LinkKind, TRANSIT_MS, is_dialled};
 use crate::routing::is_dial_out;
 use crate::site::replication::Replicator;
 use crate::timing::STATUS_INTERVAL_MS;
@@ -124,6 +124,13 @@ pub fn send_site_status(
         let Some((site_status, time_ms)) = get_site_status(context, replicator, site) else {
             continue;
         };
+        // Requests follow the reports back to a vessel, so the first report on a new uplink is relayed at once.
+        let uplink = (context.directory.sites.get(&site))
+            .and_then(|entry| Some(entry.site_status.as_ref()?.2))
+            .filter(|source| {
+                (context.links.get(*source)).is_some_and(|link| link.kind == LinkKind::Satellite)
+            })
+            .map(|source| source.0);
         // On a link that lags, the report overtakes the evidence that it accompanies.
         let reports = [0, 1].map(|min_entries| {
             let backlog_entries = site_status.backlog_entries.max(min_entries);
@@ -131,11 +138,11 @@ pub fn send_site_status(
                 backlog_entries,
                 ..site_status.clone()
             };
-            let hash = compute_hash(&SiteStatus {
+            let rounded = SiteStatus {
                 backlog_entries: backlog_entries.div_ceil(BACKLOG_RESOLUTION_ENTRIES),
                 ..status.clone()
-            });
-            (status, hash)
+            };
+            (status, compute_hash(&(rounded, uplink)))
         });
         let subscriptions = replicator.iter_status_cursors(site, |outbound| {
             outbound.is_satellite_upload()
