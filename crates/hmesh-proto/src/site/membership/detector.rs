@@ -18,8 +18,6 @@ pub(super) const PING_INTERVAL_MS: i64 = 120;
 const CONFIRMATION_PINGS: u8 = 3;
 /// Pings of a periodic probe, which has no such evidence.
 const PERIODIC_PINGS: u8 = 7;
-/// In a site of up to this size, a node's periodic probes reach every member in each four seconds.
-const SHORT_PROBE_CYCLE_NODES: usize = 5;
 const FIRST_CONTACT_PINGS: u8 = 3;
 /// The most members that it has never heard of, which a node pings in an interval while it gets no roster.
 const MAX_SEARCH_COUNT: usize = 16 * FANOUT;
@@ -451,7 +449,6 @@ impl Membership {
         if let [gateway, standby, ..] = self.view.order[..]
             && standby == identity.node
             && identity.uplink == Uplink::Satellite
-            && self.view.order.len() > SHORT_PROBE_CYCLE_NODES
         {
             self.require_key(gateway);
             self.start_check(gateway, PERIODIC_PINGS, true);
