@@ -60,7 +60,9 @@ impl Links {
     ) {
         let clock_ms = self.clock_ms;
         if is_repeated(message, payload)
-            && self.get(connection).is_some_and(|link| link.time_scale == 1)
+            && self
+                .get(connection)
+                .is_some_and(|link| link.time_scale == 1)
             && let Some(repeats) = self.get_repeats(connection)
             && repeats.budget.has_tokens(REPEAT_RATE, clock_ms)
         {

@@ -490,7 +490,8 @@ impl Mesh {
                 &mut self.route_check,
             );
             self.route_signals();
-            (self.replicator).reconcile_deferred_backlog(&mut self.context, self.gateway.is_demoted());
+            (self.replicator)
+                .reconcile_deferred_backlog(&mut self.context, self.gateway.is_demoted());
             self.preview_sender.reconcile_preview(
                 &mut self.context,
                 &mut self.replicator,

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use super::*;
-use crate::wire::{Purpose, SyncMessage};
+use crate::wire::{Purpose, Reach, SyncMessage};
 
 const HISTORY_ENTRY_COUNT: u32 = 20_000;
 
@@ -252,4 +252,50 @@ fn a_new_gateway_starts_at_the_rate_of_its_predecessor() {
     fleet.stop_host(1);
     fleet.run_until(TIMELY_MS, |fleet| get_rate(fleet, 2).is_some());
     assert!(get_rate(&mut fleet, 2).unwrap() > former_rate / 2);
+}
+
+#[test]
+fn a_gateway_keeps_its_mirror_while_the_console_restarts() {
+    let mut fleet = Fleet::start(&[("port", 3), ("vessel", 1)]);
+    let gateway = 3;
+    fleet.run_for(REPAIR_MS);
+    let mirror = find_uplink_host(&mut fleet, gateway).unwrap();
+    fleet.stop_host(fleet.console);
+    fleet.run_for(REPAIR_MS);
+    // Only the other mirrors learn of its return.
+    fleet.add_filter(mirror, |recipient, payload| {
+        recipient != 3 || !matches!(payload, Payload::Message(Message::Servers(_)))
+    });
+    fleet.restart_host(fleet.console);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(find_uplink_host(&mut fleet, gateway), Some(mirror));
+}
+
+#[test]
+fn a_gateway_keeps_its_mirror_if_that_reports_a_heal_after_the_others() {
+    let mut fleet = Fleet::start(&[("port", 3), ("vessel", 1)]);
+    let gateway = 3;
+    fleet.run_for(REPAIR_MS);
+    let mirror = find_uplink_host(&mut fleet, gateway).unwrap();
+    let report_reach = |fleet: &mut Fleet, reach, includes_uplink: bool| {
+        let mesh = fleet.get_mesh(gateway);
+        let (uplink, links) = (mesh.gateway.get_uplink(), &mut mesh.context.links);
+        for connection in links.find_links(|_, _| true) {
+            if includes_uplink || Some(connection) != uplink {
+                links.get_mut(connection).unwrap().peer_reach = Some(reach);
+            }
+        }
+    };
+    for host in 0..gateway {
+        fleet.add_filter(host, |recipient, payload| {
+            recipient != 3 || !matches!(payload, Payload::Message(Message::Servers(_)))
+        });
+    }
+    report_reach(&mut fleet, Reach::Site, true);
+    fleet.run_for(1000);
+    report_reach(&mut fleet, Reach::Shore, false);
+    fleet.run_for(3000);
+    assert_eq!(find_uplink_host(&mut fleet, gateway), Some(mirror));
+    fleet.run_for(2000);
+    assert_ne!(find_uplink_host(&mut fleet, gateway), Some(mirror));
 }

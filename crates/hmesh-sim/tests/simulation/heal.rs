@@ -2,8 +2,8 @@
 
 use hmesh_sim::scenarios::add_attack;
 use hmesh_sim::{
-    Action, Crash, CutDirection, DiskReplacement, Event, EventHost, Fault, HostFault, RuleKind, Scenario,
-    TIMELY_MS, Target, Topology, run_scenario,
+    Action, Crash, CutDirection, DiskReplacement, Event, EventHost, Fault, HostFault, RuleKind,
+    Scenario, TIMELY_MS, Target, Topology, run_scenario,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -114,7 +114,11 @@ fn measure_split_heal_ms(seed: u64) -> Vec<i64> {
     scenario.queries_scores = false;
     let (port, vessel, cut_off_count) = (0..4, scenario.topology.get_site_hosts(2), 4);
     let cut_off = (4..vessel.start + cut_off_count).collect();
-    scenario.add_fault(HEAL_MS - 25_000, 25_000, Fault::Cut(cut_off, CutDirection::Both));
+    scenario.add_fault(
+        HEAL_MS - 25_000,
+        25_000,
+        Fault::Cut(cut_off, CutDirection::Both),
+    );
     // About a third of the link.
     for (index, sent_ms) in (0..).zip((LOAD_START_MS..HEAL_MS + 12_000).step_by(20)) {
         let entities = (0..20).map(|number| (1 << 24) + 20 * index + number);
@@ -145,7 +149,11 @@ fn measure_split_heal_ms(seed: u64) -> Vec<i64> {
 
 #[test]
 fn the_heal_of_a_split_vessel_delays_no_alert_of_its_connected_side() {
-    let count: u64 = std::env::var("SEEDS").map_or(3, |s| s.parse().unwrap()); // TMP
-    let max_ms: Vec<_> = (0..count).into_par_iter().map(|s| measure_split_heal_ms(s).into_iter().max().unwrap()).collect();
-    println!("{max_ms:?}");
+    let latencies_ms: Vec<i64> = (0..2)
+        .into_par_iter()
+        .flat_map(measure_split_heal_ms)
+        .collect();
+    let max_ms = latencies_ms.into_iter().max().unwrap();
+    println!("maximum {max_ms} ms");
+    assert!(max_ms <= TIMELY_MS, "an alert took {max_ms} ms");
 }

@@ -268,7 +268,8 @@ impl Replicator {
         let was_upload =
             (self.outbound.remove(&key)).is_some_and(|outbound| outbound.is_satellite_upload());
         let queued_bytes = (context.links.get(key.1)).map_or(0, |link| {
-            link.count_bytes_in_flight(Priority::Live) + link.count_bytes_in_flight(Priority::Backlog)
+            link.count_bytes_in_flight(Priority::Live)
+                + link.count_bytes_in_flight(Priority::Backlog)
         });
         if was_upload && queued_bytes > MAX_ABANDONED_BYTES {
             return context.close_link(key.1, false);

@@ -397,7 +397,10 @@ impl Outbound {
 
     /// Queues a change with new entries for the end of the deferral.
     pub(super) fn defer_change(&mut self, change: &Appended) {
-        let (log, range) = (change.chunk.log, change.chunk.get_range(change.offsets.clone()));
+        let (log, range) = (
+            change.chunk.log,
+            change.chunk.get_range(change.offsets.clone()),
+        );
         if self.accept_change(change) && !self.omitted.contains_range(log, &range) {
             self.deferred.positions.insert(log, range);
         }

@@ -47,8 +47,10 @@ impl Replicator {
             let is_due = !inbound.superseded.is_empty()
                 && !inbound.is_answer_deferred
                 && context.clock_ms - inbound.superseded_report_ms >= REPORT_INTERVAL_MS
-                && (replicas.get_replica(&site))
-                    .is_some_and(|replica| replica.backlog_active_ms >= inbound.superseded_report_ms.max(inbound.started_ms));
+                && (replicas.get_replica(&site)).is_some_and(|replica| {
+                    replica.backlog_active_ms
+                        >= inbound.superseded_report_ms.max(inbound.started_ms)
+                });
             if !is_due {
                 continue;
             }

@@ -86,7 +86,8 @@ impl UrgentUpload {
                 let position = Position::from(fact.source);
                 let is_left_to_preview =
                     has_preview || fact.contribution.time_ms < context.unix_ms - MAX_BACKLOG_AGE_MS;
-                if !(is_left_to_preview && backlog.contains(position) || deferred.contains(position))
+                if !(is_left_to_preview && backlog.contains(position)
+                    || deferred.contains(position))
                     && self.signed_counts.get(&position.get_chunk()) <= Some(&position.get_offset())
                 {
                     self.chunks.insert(position.get_chunk());
@@ -114,7 +115,10 @@ impl UrgentUpload {
 
     /// Iterates over the chunks and offsets that the backlog channel of `link` has yet to deliver. The
     /// transport serves that channel last, so they can wait there for many seconds.
-    pub(super) fn iter_queued_backlog(&self, link: &Link) -> impl Iterator<Item = (ChunkId, Range<u8>)> {
+    pub(super) fn iter_queued_backlog(
+        &self,
+        link: &Link,
+    ) -> impl Iterator<Item = (ChunkId, Range<u8>)> {
         let acknowledged_bytes = link.flows[Priority::Backlog as usize].get_acknowledged_bytes();
         (self.unacknowledged[Priority::Backlog as usize].iter())
             .filter(move |(start, ..)| *start >= acknowledged_bytes)

@@ -63,7 +63,8 @@ impl Replicator {
         let link = context.links.get(key.1)?;
         let outbound = self.outbound.get_mut(&key).filter(|outbound| {
             outbound.has_unsent_part(chunk)
-                || (outbound.urgent_upload.iter_queued_backlog(link)).any(|queued| queued.0 == chunk)
+                || (outbound.urgent_upload.iter_queued_backlog(link))
+                    .any(|queued| queued.0 == chunk)
         })?;
         // The mirror takes a chunk only in order, and the backlog channel may still hold its start.
         let offset = outbound.urgent_upload.find_unacknowledged_offset(chunk);
