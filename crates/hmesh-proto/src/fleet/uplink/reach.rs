@@ -19,7 +19,9 @@ fn are_peers_on_same_side(left: &Link, right: &Link) -> bool {
     let get_site = |link: &Link| link.peer.as_ref().map(|peer| peer.site);
     match (left.peer_reach, right.peer_reach) {
         (Some(Reach::Shore), Some(Reach::Shore)) => true,
-        (Some(Reach::Site), Some(Reach::Site)) => get_site(left) == get_site(right),
+        (Some(Reach::Site | Reach::Shore), Some(Reach::Site | Reach::Shore)) => {
+            get_site(left) == get_site(right)
+        }
         _ => false,
     }
 }
