@@ -586,7 +586,10 @@ impl Outbound {
         let mut piece = logs.read_chunk(chunk, |held| {
             (held.entry_count > 0).then(|| held.build_piece(chunk, offset))
         })?;
-        if piece.head.is_some() && self.unknown_logs[Priority::Live as usize].remove(&chunk.log) {
+        if piece.head.is_some()
+            && (self.unknown_logs[Priority::Live as usize].remove(&chunk.log)
+                || self.urgent_upload.take_certificate_in_flight(chunk.log))
+        {
             piece.certificate =
                 (logs.get_origin(chunk.log)).map(|origin| origin.certificate.clone());
         }

@@ -14,7 +14,7 @@ use super::{ChangeClass, Outbound, Replicator};
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::link::{Link, Urgency, get_site_keys};
-use crate::log::{ChunkId, Coverage, Piece, Position};
+use crate::log::{ChunkId, Coverage, LogId, Piece, Position};
 use crate::wire::Priority;
 
 /// For evidence and for verdicts: 32 kbit/s for each copy, in bursts of 32 kB.
@@ -41,6 +41,8 @@ pub struct UrgentUpload {
     /// The pieces that a lost packet or the transport's queue may still hold up, by [`Priority`]: the stream's
     /// position before each, its chunk and its offsets.
     unacknowledged: [VecDeque<(u64, ChunkId, Range<u8>)>; 2],
+    /// The logs whose certificate the live stream has yet to deliver, and its position before each.
+    unacknowledged_certificates: VecDeque<(u64, LogId)>,
     /// The entries that the last head sent of each recent chunk covers.
     signed_counts: FxHashMap<ChunkId, u8>,
     /// For evidence and for verdicts.
@@ -51,10 +53,12 @@ impl UrgentUpload {
     /// Records a piece of the next message of `priority` on `link`.
     pub(super) fn record_piece(&mut self, link: &Link, priority: Priority, piece: &Piece) {
         self.remove_acknowledged(link);
+        let sent_bytes = link.flows[priority as usize].get_sent_bytes();
         if priority == Priority::Live {
             self.record_head(piece);
+            let log = piece.certificate.as_ref().map(|_| piece.chunk.log);
+            (self.unacknowledged_certificates).extend(log.map(|log| (sent_bytes, log)));
         }
-        let sent_bytes = link.flows[priority as usize].get_sent_bytes();
         let offsets = piece.offset..piece.offset + piece.entries.iter().count() as u8;
         self.unacknowledged[priority as usize].push_back((sent_bytes, piece.chunk, offsets));
     }
@@ -96,7 +100,16 @@ impl UrgentUpload {
         }
     }
 
+    /// Returns whether an urgent piece of `log` may overtake its certificate, and so must repeat it.
+    pub(super) fn take_certificate_in_flight(&mut self, log: LogId) -> bool {
+        let certificates = &mut self.unacknowledged_certificates;
+        let index = certificates.iter().position(|(_, other)| *other == log);
+        index.and_then(|index| certificates.remove(index)).is_some()
+    }
+
     fn remove_acknowledged(&mut self, link: &Link) {
+        let live_bytes = link.flows[Priority::Live as usize].get_acknowledged_bytes();
+        (self.unacknowledged_certificates).retain(|(start, _)| *start >= live_bytes);
         for (pieces, flow) in self.unacknowledged.iter_mut().zip(&link.flows) {
             while pieces
                 .pop_front_if(|(start, ..)| *start < flow.get_acknowledged_bytes())
