@@ -58,3 +58,7 @@ earlier steps of an attack follow its answer. Two attempts gained nothing clear,
 | a mirror waits for the entries of a proof that it lacks, since the owner retries only after 2 s | 3.8, 4.0 | 4.6, 5.2 |
 
 In the runs of the last attempt, one failure of a single mirror had a p99 of 3.0 s and a maximum of 3.8 s, which was not traced.
+
+## Lost packets after a failover
+
+A failover takes 2.2 to 2.7 s for an alert that asks the shore for copies. Traces of nine slow seeds showed what made some take a second more.
