@@ -102,6 +102,7 @@ write_config() {
         echo "data_directory = 'var/lib/hmesh/data'"
         echo "credentials_directory = 'credentials'"
         echo "rules_directory = '$scripts_directory/../system/rules'"
+        echo "network = { ${network_settings:-} }"
         echo "[mesh]"
         echo "${3:-}"
         for ((index = 1; index <= site_sizes[$site]; index++)); do

@@ -14,6 +14,12 @@ const DEFAULT_PORT: u16 = 7400;
 pub struct NetworkConfig {
     /// The UDP address for all mesh traffic. `[::]` serves IPv4 too, and IPv4 alone on a host without IPv6.
     pub listen: SocketAddr,
+    /// On a seed, the TCP address for processes whose UDP is blocked. Off by default because it opens another
+    /// port; turn it on with `tcp_fallback_port`. See journal/design/tcp-fallback.md.
+    pub tcp_listen: Option<SocketAddr>,
+    /// The TCP port at which to reach a node of another site while UDP to it is unanswered. 0 stands for the
+    /// number of that node's UDP port. Off by default because only the operator knows the port.
+    pub tcp_fallback_port: Option<u16>,
     /// Caps what this node sends to other sites, headers included. On a vessel it also caps what each
     /// shore peer sends back. Without it, a backlog uses the whole link.
     pub max_wan_kbit_s: Option<NonZeroU32>,
@@ -31,6 +37,8 @@ impl Default for NetworkConfig {
     fn default() -> Self {
         Self {
             listen: (Ipv6Addr::UNSPECIFIED, DEFAULT_PORT).into(),
+            tcp_listen: None,
+            tcp_fallback_port: None,
             max_wan_kbit_s: None,
             satellite_congestion_control: CongestionControl::Paced,
             duplicate_live_packets: false,

@@ -83,7 +83,7 @@ pub struct Endpoint {
     connections: BTreeMap<ConnectionHandle, Box<Connection>>,
     /// The connections that have not been closed. The others only wait for late packets.
     handles: BTreeMap<ConnectionId, ConnectionHandle>,
-    handshakes: Handshakes,
+    handshakes: Handshakes<ConnectionHandle>,
     next_accepted_id: u64,
     /// Connections that may have something to send.
     pending: BTreeSet<ConnectionHandle>,

@@ -5,26 +5,33 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use quinn_proto::ConnectionHandle;
-
 /// One IPv6 host may use every address of its /64 prefix.
 const IPV6_PREFIX_MASK: u128 = u128::MAX << 64;
 
-#[derive(Default)]
-pub(crate) struct Handshakes {
+pub(crate) struct Handshakes<Handle> {
     /// The connections of each source, by sequence number.
-    sources: BTreeMap<IpAddr, BTreeMap<u64, ConnectionHandle>>,
+    sources: BTreeMap<IpAddr, BTreeMap<u64, Handle>>,
     /// The source and sequence number of each connection.
-    keys: BTreeMap<ConnectionHandle, (IpAddr, u64)>,
+    keys: BTreeMap<Handle, (IpAddr, u64)>,
     next_sequence: u64,
 }
 
-impl Handshakes {
+impl<Handle> Default for Handshakes<Handle> {
+    fn default() -> Self {
+        Self {
+            sources: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            next_sequence: 0,
+        }
+    }
+}
+
+impl<Handle: Copy + Ord> Handshakes<Handle> {
     pub(crate) fn len(&self) -> usize {
         self.keys.len()
     }
 
-    pub(crate) fn insert(&mut self, handle: ConnectionHandle, address: SocketAddr) {
+    pub(crate) fn insert(&mut self, handle: Handle, address: SocketAddr) {
         let source = match address.ip().to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & IPV6_PREFIX_MASK).into(),
             address => address,
@@ -34,7 +41,7 @@ impl Handshakes {
         self.keys.insert(handle, (source, self.next_sequence));
     }
 
-    pub(crate) fn remove(&mut self, handle: ConnectionHandle) {
+    pub(crate) fn remove(&mut self, handle: Handle) {
         if let Some((source, sequence)) = self.keys.remove(&handle)
             && let Some(handles) = self.sources.get_mut(&source)
         {
@@ -46,7 +53,7 @@ impl Handshakes {
     }
 
     /// Returns the oldest connection of the source that has the most.
-    pub(crate) fn select_evicted(&self) -> Option<ConnectionHandle> {
+    pub(crate) fn select_evicted(&self) -> Option<Handle> {
         let oldest = self.sources.values().filter_map(|handles| {
             let (sequence, handle) = handles.first_key_value()?;
             Some((handles.len(), Reverse(*sequence), *handle))

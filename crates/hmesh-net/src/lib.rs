@@ -1,4 +1,4 @@
-//! The mesh's network layer: QUIC with mutual TLS on one UDP port, and link emulation.
+//! The mesh's network layer: QUIC with mutual TLS on one UDP port, a fallback to TCP, and link emulation.
 //!
 //! [`Endpoint`] holds all the logic and does no I/O, so tests and benchmarks run it in virtual time.
 //! [`Transport`] connects it to a socket and a timer.
@@ -15,6 +15,7 @@ mod metrics;
 mod pacer;
 mod packet_arena;
 mod quic_settings;
+mod tcp;
 mod tls;
 mod transport;
 
@@ -32,6 +33,14 @@ pub enum TransportError {
     #[error("cannot listen on UDP {address}: {cause}")]
     Bind {
         /// The value of `network.listen`.
+        address: std::net::SocketAddr,
+        /// The operating system's error.
+        cause: std::io::Error,
+    },
+    /// The TCP socket could not be opened.
+    #[error("cannot listen on TCP {address}: {cause}")]
+    BindTcp {
+        /// The value of `network.tcp_listen`.
         address: std::net::SocketAddr,
         /// The operating system's error.
         cause: std::io::Error,

@@ -24,6 +24,10 @@ pub struct TransportMetrics {
     pub wan: ScopeMetrics,
     /// Open connections, including handshakes.
     pub connection_count: usize,
+    /// Addresses of other sites that this process reaches over TCP.
+    pub dialled_tunnel_count: usize,
+    /// Open connections to `network.tcp_listen`.
+    pub accepted_tunnel_count: usize,
     /// Dropped datagrams, messages and connections, by reason.
     pub drops: BTreeMap<&'static str, u64>,
 }

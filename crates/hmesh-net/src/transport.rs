@@ -17,6 +17,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::time::Sleep;
 
 use crate::packet_arena::PacketArena;
+use crate::tcp::Tunnels;
 use crate::{Datagram, Endpoint, NetworkConfig, TransportError, TransportEvent, TransportMetrics};
 
 /// A limit, not an allocation: it absorbs bursts while the process waits for a core.
@@ -67,12 +68,13 @@ fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
-/// The mesh's UDP port. It spawns no task, and does its I/O only inside [`Self::next_event`].
+/// The mesh's UDP port. It does its I/O only inside [`Self::next_event`], except that each TCP tunnel has a task.
 pub struct Transport {
     endpoint: Endpoint,
     /// Registered for reading only, because interest in writing wakes the runtime after every send.
     socket: AsyncFd<UdpSocket>,
     socket_state: UdpSocketState,
+    tunnels: Option<Tunnels>,
     local_address: SocketAddr,
     receive_buffers: [Vec<u8>; RECEIVE_BUFFER_COUNT],
     arena: PacketArena,
@@ -85,13 +87,18 @@ impl Transport {
     /// Opens the socket. Must be called inside a tokio runtime.
     pub fn bind(config: &NetworkConfig, credentials: &Credentials) -> Result<Self, TransportError> {
         let endpoint = Endpoint::new(Instant::now(), config, credentials, rand::random())?;
-        Self::open_socket(endpoint, config.listen).map_err(|cause| TransportError::Bind {
+        let tunnels = Tunnels::bind(config)?;
+        Self::open_socket(endpoint, tunnels, config.listen).map_err(|cause| TransportError::Bind {
             address: config.listen,
             cause,
         })
     }
 
-    fn open_socket(endpoint: Endpoint, address: SocketAddr) -> io::Result<Self> {
+    fn open_socket(
+        endpoint: Endpoint,
+        tunnels: Option<Tunnels>,
+        address: SocketAddr,
+    ) -> io::Result<Self> {
         let socket = bind_socket(address)?;
         let socket_state = UdpSocketState::new((&socket).into())?;
         socket_state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
@@ -102,6 +109,7 @@ impl Transport {
             // SAFETY: `socket` owns its descriptor, and is never replaced inside the `AsyncFd`.
             socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
             socket_state,
+            tunnels,
             receive_buffers: std::array::from_fn(|_| vec![0; RECEIVE_BUFFER_BYTES]),
             arena: PacketArena::new(RECEIVE_BLOCK_BYTES),
             is_flush_due: false,
@@ -114,9 +122,18 @@ impl Transport {
         self.local_address
     }
 
+    /// Returns the bound address of `network.tcp_listen`.
+    pub fn get_tcp_address(&self) -> Option<SocketAddr> {
+        self.tunnels.as_ref()?.get_local_address()
+    }
+
     /// Queues `command`. Messages queued before the next [`Self::next_event`] share packets.
     pub fn execute(&mut self, command: NetworkCommand) {
-        self.endpoint.execute(Instant::now(), command);
+        let now = Instant::now();
+        if let Some(tunnels) = &mut self.tunnels {
+            tunnels.observe_command(now, &command);
+        }
+        self.endpoint.execute(now, command);
         self.is_flush_due = true;
     }
 
@@ -127,7 +144,11 @@ impl Transport {
 
     /// Returns an event that has already been received, without I/O.
     pub fn try_next_event(&mut self) -> Option<TransportEvent> {
-        self.endpoint.poll_event()
+        let mut event = self.endpoint.poll_event()?;
+        if let Some(tunnels) = &mut self.tunnels {
+            tunnels.observe_event(&mut event);
+        }
+        Some(event)
     }
 
     /// Returns the bytes sent to other sites and received from them, including IP and UDP headers.
@@ -137,7 +158,11 @@ impl Transport {
 
     /// Returns the traffic counters.
     pub fn get_metrics(&self) -> TransportMetrics {
-        self.endpoint.get_metrics()
+        let mut metrics = self.endpoint.get_metrics();
+        if let Some(tunnels) = &self.tunnels {
+            [metrics.dialled_tunnel_count, metrics.accepted_tunnel_count] = tunnels.count_tunnels();
+        }
+        metrics
     }
 
     /// Tells every peer that its connection is closed, without waiting for an answer.
@@ -150,12 +175,15 @@ impl Transport {
     pub fn flush(&mut self) {
         let now = Instant::now();
         self.is_flush_due = false;
+        if let Some(tunnels) = &mut self.tunnels {
+            tunnels.advance(now, &mut self.endpoint);
+        }
         self.endpoint.advance(now);
-        let mut next = self.endpoint.poll_datagram(now);
+        let mut next = self.poll_udp_datagram(now);
         while let Some(mut datagram) = next {
             let segment_bytes = datagram.payload.len();
             next = append_segments(&mut datagram, self.socket_state.max_gso_segments(), || {
-                self.endpoint.poll_datagram(now)
+                self.poll_udp_datagram(now)
             });
             let destination = match datagram.remote.ip() {
                 IpAddr::V4(ip) if self.local_address.is_ipv6() => {
@@ -186,24 +214,47 @@ impl Transport {
         }
     }
 
+    /// Returns the next datagram that no tunnel takes.
+    fn poll_udp_datagram(&mut self, now: Instant) -> Option<Datagram> {
+        let Some(tunnels) = &self.tunnels else {
+            return self.endpoint.poll_datagram(now);
+        };
+        loop {
+            let (datagram, link) = (self.endpoint.poll_datagram(now)?, &mut self.endpoint.link);
+            if let Some(datagram) = tunnels.filter_outbound(now, &mut link.metrics, datagram) {
+                return Some(datagram);
+            }
+        }
+    }
+
     fn poll_next_event(&mut self, context: &mut Context<'_>) -> Poll<TransportEvent> {
-        if let Some(event) = self.endpoint.poll_event() {
+        if let Some(event) = self.try_next_event() {
             return Poll::Ready(event);
         }
         // Reading comes before the timers: after a stall, the socket holds what they were waiting for.
         self.receive_datagrams(context);
+        if let Some(tunnels) = &mut self.tunnels {
+            tunnels.receive_datagrams(context, &mut self.endpoint);
+        }
         if !self.is_flush_due
-            && let Some(event) = self.endpoint.poll_event()
+            && let Some(event) = self.try_next_event()
         {
             // QUIC's acknowledgement shares a packet with the caller's reply.
             self.is_flush_due = true;
             return Poll::Ready(event);
         }
         self.flush();
-        if let Some(event) = self.endpoint.poll_event() {
+        if let Some(event) = self.try_next_event() {
             return Poll::Ready(event);
         }
-        if let Some(deadline) = self.endpoint.poll_timeout() {
+        let tunnel_deadline = self.tunnels.as_ref().and_then(Tunnels::poll_timeout);
+        if let Some(deadline) = (self
+            .endpoint
+            .poll_timeout()
+            .into_iter()
+            .chain(tunnel_deadline))
+        .min()
+        {
             if self.timer.deadline() != deadline.into() {
                 // After `Sleep::reset` to a later time, the runtime would still wake at the earlier one.
                 self.timer.set(tokio::time::sleep_until(deadline.into()));
@@ -252,7 +303,13 @@ impl Transport {
                         local_ip: metadata.dst_ip,
                         payload: self.arena.copy_packet(packet),
                     };
-                    self.endpoint.handle_datagram(now, datagram);
+                    let datagram = match &mut self.tunnels {
+                        Some(tunnels) => tunnels.filter_inbound(now, &mut self.endpoint, datagram),
+                        None => Some(datagram),
+                    };
+                    if let Some(datagram) = datagram {
+                        self.endpoint.handle_datagram(now, datagram);
+                    }
                 }
             }
         }

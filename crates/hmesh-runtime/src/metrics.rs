@@ -111,6 +111,9 @@ impl MetricsWriter {
         );
         self.begin_gauge("network_connections", "Open QUIC connections.")
             .write_sample(&[], metrics.connection_count);
+        self.begin_gauge("network_tcp_tunnels", "TCP connections that replace UDP.");
+        self.write_sample(&[("direction", "dialled")], metrics.dialled_tunnel_count);
+        self.write_sample(&[("direction", "accepted")], metrics.accepted_tunnel_count);
         for (reason, count) in &metrics.drops {
             self.add_drops("network", reason, *count);
         }

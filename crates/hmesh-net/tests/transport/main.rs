@@ -4,5 +4,6 @@ mod connections;
 mod emulation;
 mod satellite;
 mod sockets;
+mod tcp;
 mod uplink_scenario;
 mod virtual_network;
