@@ -121,6 +121,15 @@ impl Fleet {
         self.connected_ms.set(get_unix_ms() + RECONNECT_MS);
     }
 
+    pub fn send_sighup(&self, name: &str) {
+        let process = self
+            .cluster
+            .require_process(self.find_member(name))
+            .unwrap();
+        let pid = rustix::process::Pid::from_raw(process.pid).unwrap();
+        rustix::process::kill_process(pid, rustix::process::Signal::HUP).unwrap();
+    }
+
     /// Waits until the nodes count as connected after the start or the last action.
     pub fn wait_until_connected(&self) {
         sleep_until(self.connected_ms.get());

@@ -106,6 +106,41 @@ fn one_node_of_a_cut_off_vessel_sends_each_alert_through_kills_and_a_wipe() {
 }
 
 #[test]
+fn sighup_gives_a_leaf_of_a_cut_off_vessel_its_first_output_and_keeps_it_if_the_next_is_invalid() {
+    let fleet = Fleet::start(&[("port", 1, 1), ("vessel", 1, 8)]);
+    let (nodes, webhook) = (fleet.list_nodes(), Webhook::start());
+    let is_leaf = |node: &&String| {
+        let metrics = fleet.get_client(node).get_text("/metrics").unwrap();
+        hmesh_cluster::sum_metric(&metrics, "hmesh_leaf", "") == 1.0
+    };
+    let mut leaf = None;
+    hmesh_cluster::wait_until(RECOVERY_TIMEOUT, || {
+        leaf = nodes.iter().rfind(is_leaf);
+        leaf.is_some()
+    });
+    let (leaf, attacked) = (leaf.unwrap(), ["vessel-01-003", "vessel-01-004"]);
+    fleet.run_action("partition vessel-01");
+    fleet.send_attack(attacked, "203.0.113.0");
+    fleet.wait_for_alert(leaf, "203.0.113.0", RECOVERY_TIMEOUT);
+    let output = format!("[[output]]\nname = 'crew'\nurl = '{}'", webhook.url);
+    let invalid = "[[output]]\nname = 'siem'\nurl = 'https://siem.example'\nca_file = 'absent.pem'";
+    // The first reload delivers the earlier alert, and the others repeat none.
+    for (number, section) in [&*output, "", invalid].into_iter().enumerate() {
+        append_config(&fleet, leaf, section);
+        fleet.send_sighup(leaf);
+        let address = format!("203.0.113.{number}");
+        if number > 0 {
+            fleet.send_attack(attacked, &address);
+        }
+        let body = webhook.bodies.recv_timeout(RECOVERY_TIMEOUT).unwrap();
+        assert_eq!(body["entity"]["source.ip"], address, "{body}");
+    }
+    assert_eq!(webhook.bodies.recv_timeout(REPEAT_TIMEOUT).ok(), None);
+    let log = std::fs::read_to_string(fleet.cluster.get_log_path(fleet.find_member(leaf)));
+    assert!(log.unwrap().contains("absent.pem"));
+}
+
+#[test]
 fn an_output_includes_findings_updates_and_the_start_and_end_of_problems() {
     let (fleet, webhook) = (
         Fleet::create(&[("port", 1, 3), ("vessel", 1, 1)], &read_test_rules()),

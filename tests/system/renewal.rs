@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use hmesh_cluster::{get_unix_ms, sleep_until, wait_until};
 use hmesh_credentials::{Registry, read_credentials};
 use hmesh_identity::Subject;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_failure, expect_success, read_test_rules};
@@ -110,8 +109,7 @@ fn sighup_installs_the_renewed_file_of_an_expired_node() {
         let arguments =
             format!("ca renew keys/{name}/certificate.pem --ca ca --output keys/{name}");
         expect_success(run_command(&fleet, name, &arguments));
-        let process = fleet.cluster.require_process(fleet.find_member(name));
-        kill_process(Pid::from_raw(process.unwrap().pid).unwrap(), Signal::HUP).unwrap();
+        fleet.send_sighup(name);
     }
     assert!(wait_until(RECOVERY_TIMEOUT, || {
         let reply: Value = fleet.get_client("console").get_json("/v1/fleet").unwrap();

@@ -5,15 +5,23 @@ use std::sync::Arc;
 
 use hmesh_alerts::{AlertStoreOptions, run_annotation_sync};
 use hmesh_identity::Role;
+use hmesh_output::OutputSettings;
 use hmesh_runtime::{Service, ServiceConfig, write_site_metrics};
 
 use crate::ConsoleConfig;
+
+fn get_output_settings(config: &ConsoleConfig) -> anyhow::Result<OutputSettings> {
+    Ok(OutputSettings {
+        configs: config.outputs.clone(),
+        page_url: config.http.get_page_url()?,
+    })
+}
 
 /// Runs a console until SIGTERM or SIGINT. Call it inside [`hmesh_runtime::run_process`].
 pub async fn run_console(config_path: PathBuf) -> anyhow::Result<()> {
     let mut config = ConsoleConfig::load(&config_path)?;
     config.mesh.has_outputs = !config.outputs.is_empty();
-    let page_url = config.http.get_page_url()?;
+    let outputs = get_output_settings(&config)?;
     let mut service = Service::start(ServiceConfig {
         config_path,
         check_config: |path| ConsoleConfig::load(path).map(drop),
@@ -33,7 +41,9 @@ pub async fn run_console(config_path: PathBuf) -> anyhow::Result<()> {
         service.alerts.clone(),
         Arc::new(service.mesh.clone()),
     ));
-    hmesh_output::start_outputs(&mut service, &config.outputs, page_url)?;
+    hmesh_output::start_outputs(&mut service, outputs, |path| {
+        get_output_settings(&ConsoleConfig::load(path)?)
+    })?;
     let mesh = service.mesh.clone();
     service.add_metrics(move |writer| {
         write_site_metrics(writer, &mesh.run_query(|mesh| mesh.get_fleet()))

@@ -7,6 +7,6 @@ mod pipeline;
 mod problems;
 
 pub use http::EventsApi;
-pub use input::{check_input, framing, open_file_inputs, start_input};
+pub use input::{check_inputs, framing, start_inputs};
 pub use pipeline::{Ingestor, InputHealth, InputProblem, InputProblemKind, get_system_zone_path};
 pub use problems::{persist_hosts, report_problems};

@@ -8,8 +8,9 @@ use anyhow::Context;
 use hmesh_alerts::AlertStoreOptions;
 use hmesh_identity::{Identity, Role};
 use hmesh_ingest::{
-    EventsApi, Ingestor, check_input, open_file_inputs, persist_hosts, report_problems, start_input,
+    EventsApi, Ingestor, check_inputs, persist_hosts, report_problems, start_inputs,
 };
+use hmesh_output::OutputSettings;
 use hmesh_runtime::check_service;
 use hmesh_runtime::disk_budget::{
     SHARE_DIVISOR, compute_default_budget_mib, report_external_bytes,
@@ -24,9 +25,7 @@ const PACK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Fails if a node would refuse the file at `config_path` or those that it names. Starts nothing.
 pub fn check_node(config_path: &Path) -> anyhow::Result<Identity> {
     let config = NodeConfig::load(config_path)?;
-    for (index, input) in config.inputs.iter().enumerate() {
-        check_input(input).with_context(|| format!("[[input]] number {}", index + 1))?;
-    }
+    check_inputs(&config.inputs)?;
     hmesh_output::check_outputs(&config.outputs)?;
     check_service(
         Role::Node,
@@ -35,6 +34,13 @@ pub fn check_node(config_path: &Path) -> anyhow::Result<Identity> {
         config.rules_directory.as_deref(),
         &config.http,
     )
+}
+
+fn get_output_settings(config: &NodeConfig) -> anyhow::Result<OutputSettings> {
+    Ok(OutputSettings {
+        configs: config.outputs.clone(),
+        page_url: config.http.get_page_url()?,
+    })
 }
 
 /// Runs a node until SIGTERM or SIGINT. Call it inside [`hmesh_runtime::run_process`].
@@ -52,7 +58,7 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
     config.mesh.disk_budget_mib = Some(budget_mib);
     let share_bytes = config.mesh.get_disk_budget_bytes() / u64::from(SHARE_DIVISOR);
     config.mesh.has_outputs = !config.outputs.is_empty();
-    let page_url = config.http.get_page_url()?;
+    let outputs = get_output_settings(&config)?;
     let mut service = Service::start(ServiceConfig {
         config_path,
         check_config: |path| NodeConfig::load(path).map(drop),
@@ -88,21 +94,25 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
         }
     }));
     tokio::spawn(ingestor.clone().follow_clock());
-    let file_inputs = open_file_inputs(&config.inputs, &config.data_directory)?;
     tokio::spawn(persist_hosts(
         ingestor.clone(),
         config.data_directory.clone(),
     ));
-    for (index, input) in config.inputs.iter().enumerate() {
-        start_input(&mut service, &ingestor, input, &file_inputs)
-            .with_context(|| format!("[[input]] number {}", index + 1))?;
-    }
+    start_inputs(
+        &mut service,
+        ingestor.clone(),
+        &config.data_directory,
+        &config.inputs,
+        |path| Ok(NodeConfig::load(path)?.inputs),
+    )?;
     tokio::spawn(report_external_bytes(
         config.data_directory.clone(),
         service.mesh.clone(),
     ));
     tokio::spawn(report_problems(ingestor.clone(), service.mesh.clone()));
-    hmesh_output::start_outputs(&mut service, &config.outputs, page_url)?;
+    hmesh_output::start_outputs(&mut service, outputs, |path| {
+        get_output_settings(&NodeConfig::load(path)?)
+    })?;
     service.ingest_api = Some(Arc::new(EventsApi::new(ingestor.clone())));
     service.add_metrics(move |writer| ingestor.write_metrics(writer));
     service.serve_until_stopped().await

@@ -8,6 +8,7 @@
 //! those of a claim's keys, so that a node which was away sends nothing again.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hmesh_alerts::{Outbox, OutboxEntry};
@@ -15,6 +16,7 @@ use hmesh_identity::{Identity, NodeId, Role};
 use hmesh_runtime::MeshHandle;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep};
 
@@ -49,14 +51,17 @@ struct LeaseState {
 /// The right to send the messages of one outbox.
 pub struct Lease {
     mesh: MeshHandle,
-    identity: std::sync::Arc<Identity>,
+    identity: Arc<Identity>,
+    /// Shared by the leases of a process, so that those after a reload do not wait again.
+    is_connected: Arc<OnceCell<()>>,
     outbox: Outbox,
     state: Mutex<LeaseState>,
 }
 
 impl Lease {
-    pub fn new(mesh: MeshHandle, outbox: Outbox) -> Self {
+    pub fn new(mesh: MeshHandle, outbox: Outbox, is_connected: Arc<OnceCell<()>>) -> Self {
         Self {
+            is_connected,
             identity: mesh.run_query(|mesh| mesh.get_identity()),
             mesh,
             outbox,
@@ -81,12 +86,15 @@ impl Lease {
 
     /// Waits until a node has the links over which its peers hear its claims.
     pub async fn wait_until_connected(&self) {
-        if self.is_node() {
+        let wait_for_peers = async || {
             while !self.mesh.run_query(|mesh| mesh.get_status().ready) {
                 sleep(RETRY_INTERVAL).await;
             }
             // Peers that have started at the same time are still joining.
             sleep(LEASE_TIME).await;
+        };
+        if self.is_node() {
+            self.is_connected.get_or_init(wait_for_peers).await;
         }
     }
 

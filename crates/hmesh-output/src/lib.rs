@@ -43,7 +43,7 @@ pub use self::config::{OutputConfig, OutputUrl, WebhookFormat};
 use self::lease::Lease;
 use self::level_filter::LevelFilter;
 use self::schedule::{Schedule, classify_entry};
-pub use self::service::{check_outputs, start_outputs};
+pub use self::service::{OutputSettings, check_outputs, start_outputs};
 use self::smtp::SmtpSender;
 use self::syslog::SyslogSender;
 use self::text::LinkedMessage;
@@ -151,6 +151,8 @@ struct OutputQueue {
     page_url: Url,
     /// `None` without a mesh, as in tests.
     lease: Option<Lease>,
+    /// Held during a batch, so that a reload repeats no message.
+    batch_lock: tokio::sync::Mutex<()>,
     /// Whether the receiver confirms each message. Otherwise a sent one may not be delivered.
     is_acknowledged: bool,
     sent_count: AtomicU64,
@@ -199,6 +201,7 @@ impl OutputQueue {
             sender,
             page_url: server.page_url.clone(),
             lease: None,
+            batch_lock: Default::default(),
             is_acknowledged: config.url.protocol.is_acknowledged(),
             sent_count: 0.into(),
             failure_count: 0.into(),
@@ -236,6 +239,7 @@ impl OutputQueue {
 
     /// Sends one batch if it is due. Returns when to call again, or `None` if the outbox is empty.
     async fn deliver_batch(&self, schedule: &mut Schedule) -> Result<Option<Instant>, StoreError> {
+        let _guard = self.batch_lock.lock().await;
         let limit = match &*self.sender {
             Sender::Syslog(sender) if sender.is_udp() => UDP_BATCH_SIZE,
             _ => BATCH_SIZE,

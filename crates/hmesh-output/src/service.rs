@@ -1,17 +1,36 @@
-//! Runs the outputs of a node or a console.
+//! Runs the outputs of a node or a console, and replaces them at SIGHUP.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::Context;
+use futures_util::future::join_all;
 use hmesh_alerts::{MessageKind, watch_fleet_problems};
 use hmesh_identity::Role;
-use hmesh_runtime::Service;
+use hmesh_runtime::reload::{ConfigWatcher, log_reload_error};
+use hmesh_runtime::{MeshHandle, Service};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::task::JoinSet;
 use url::Url;
 
 use crate::lease::Lease;
 use crate::level_filter::LevelFilter;
 use crate::{OutputConfig, OutputQueue, Sender, Server, collect_metrics};
+
+/// How long a reload waits for the batches in progress. One that it interrupts is sent again.
+const BATCH_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the outputs take from a configuration file.
+pub struct OutputSettings {
+    /// The `[[output]]` sections.
+    pub configs: Vec<OutputConfig>,
+    /// The address that the links in messages start with.
+    pub page_url: Url,
+}
 
 /// Fails if [`start_outputs`] would refuse `configs`.
 pub fn check_outputs(configs: &[OutputConfig]) -> anyhow::Result<()> {
@@ -23,53 +42,128 @@ pub fn check_outputs(configs: &[OutputConfig]) -> anyhow::Result<()> {
     })
 }
 
-/// Delivers messages until the shutdown. `page_url` is the address that their links start with.
+struct Supervisor {
+    mesh: MeshHandle,
+    server: Server,
+    /// Set once the leases of this process can be used.
+    is_connected: Arc<OnceCell<()>>,
+    queues: Arc<Mutex<Vec<Arc<OutputQueue>>>>,
+    deliveries: JoinSet<()>,
+    problem_watcher: JoinSet<()>,
+}
+
+impl Supervisor {
+    fn build_queues(&mut self, settings: &OutputSettings) -> anyhow::Result<Vec<Arc<OutputQueue>>> {
+        self.server.page_url = settings.page_url.clone();
+        let mut queues = Vec::new();
+        for config in &settings.configs {
+            let describe_output = || format!("output {:?}", config.name);
+            let sender = Sender::new(config, &self.server.name).with_context(describe_output)?;
+            let sender = Arc::new(sender);
+            if !config.url.protocol.is_acknowledged() {
+                let output = &config.name;
+                tracing::warn!(
+                    output,
+                    "syslog has no acknowledgement, so a lost alert can go unnoticed; relp:// has one"
+                );
+            }
+            for &kind in BTreeSet::from_iter(&config.include) {
+                let mut queue = OutputQueue::new(config, kind, sender.clone(), &self.server)
+                    .with_context(describe_output)?;
+                let (mesh, is_connected) = (self.mesh.clone(), self.is_connected.clone());
+                queue.lease = Some(Lease::new(mesh, queue.outbox.clone(), is_connected));
+                queues.push(Arc::new(queue));
+            }
+        }
+        Ok(queues)
+    }
+
+    fn start_queues(&mut self, settings: &OutputSettings, queues: Vec<Arc<OutputQueue>>) {
+        for queue in &queues {
+            self.deliveries.spawn(queue.clone().run());
+        }
+        self.mesh.set_has_outputs(!settings.configs.is_empty());
+        *self.queues.lock() = queues;
+        let mut kinds = settings.configs.iter().flat_map(|config| &config.include);
+        if !kinds.any(|kind| *kind == MessageKind::FleetProblems) {
+            self.problem_watcher = JoinSet::new();
+        } else if self.problem_watcher.is_empty() {
+            let (store, mesh) = (self.server.store.clone(), Arc::new(self.mesh.clone()));
+            (self.problem_watcher).spawn(watch_fleet_problems(store, mesh));
+        }
+    }
+
+    /// Every output gets a new sender, which reads its files again. Its queue is on the disk.
+    async fn reload_outputs(&mut self, settings: &OutputSettings) -> anyhow::Result<()> {
+        let (queues, previous) = (self.build_queues(settings)?, self.queues.lock().clone());
+        let locks = (previous.iter())
+            .map(|queue| tokio::time::timeout(BATCH_DRAIN_TIMEOUT, queue.batch_lock.lock()));
+        let _guards = join_all(locks).await;
+        self.deliveries.shutdown().await;
+        for queue in &queues {
+            let name = queue.outbox.format_shared_name();
+            if let Some(former) =
+                (previous.iter()).find(|former| former.outbox.format_shared_name() == name)
+            {
+                (queue.sent_count).store(former.sent_count.load(Relaxed), Relaxed);
+                (queue.failure_count).store(former.failure_count.load(Relaxed), Relaxed);
+            }
+        }
+        self.start_queues(settings, queues);
+        Ok(())
+    }
+
+    /// Returns at the shutdown, which drops the deliveries, or when one of them panics.
+    async fn run(mut self, mut watcher: ConfigWatcher<OutputSettings>) -> anyhow::Result<()> {
+        loop {
+            let settings = tokio::select! {
+                settings = watcher.wait_for_reload() => settings,
+                Some(Err(error)) = self.deliveries.join_next() => return Err(error.into()),
+            };
+            let Some(settings) = settings else {
+                return Ok(());
+            };
+            match self.reload_outputs(&settings).await {
+                Ok(()) => tracing::info!(
+                    output_count = settings.configs.len(),
+                    "reloaded the outputs"
+                ),
+                Err(error) => log_reload_error(&error),
+            }
+        }
+    }
+}
+
+/// Delivers messages until the shutdown. After SIGHUP, `load_settings` gives the successor of `settings`.
 pub fn start_outputs(
     service: &mut Service,
-    configs: &[OutputConfig],
-    page_url: Url,
+    settings: OutputSettings,
+    load_settings: fn(&Path) -> anyhow::Result<OutputSettings>,
 ) -> anyhow::Result<()> {
     let identity = service.mesh.run_query(|mesh| mesh.get_identity());
-    let server = Server {
-        store: service.alerts.clone(),
-        name: identity.name.clone(),
-        is_console: identity.role == Role::Console,
-        page_url,
+    let is_console = identity.role == Role::Console;
+    let mut supervisor = Supervisor {
+        mesh: service.mesh.clone(),
+        server: Server {
+            store: service.alerts.clone(),
+            name: identity.name.clone(),
+            is_console,
+            page_url: settings.page_url.clone(),
+        },
+        is_connected: Arc::default(),
+        queues: Arc::default(),
+        deliveries: JoinSet::new(),
+        problem_watcher: JoinSet::new(),
     };
-    let mut queues = Vec::new();
-    for config in configs {
-        let describe_output = || format!("output {:?}", config.name);
-        let sender = Arc::new(Sender::new(config, &server.name).with_context(describe_output)?);
-        if !config.url.protocol.is_acknowledged() {
-            let output = &config.name;
-            tracing::warn!(
-                output,
-                "syslog has no acknowledgement, so a lost alert can go unnoticed; relp:// has one"
-            );
+    let queues = supervisor.build_queues(&settings)?;
+    supervisor.start_queues(&settings, queues);
+    let queues = supervisor.queues.clone();
+    service.add_metrics(move |writer| {
+        let queues = queues.lock();
+        if is_console || !queues.is_empty() {
+            writer.write_snapshot("output", &collect_metrics(&queues));
         }
-        for &kind in BTreeSet::from_iter(&config.include) {
-            let mut queue = OutputQueue::new(config, kind, sender.clone(), &server)
-                .with_context(describe_output)?;
-            queue.lease = Some(Lease::new(service.mesh.clone(), queue.outbox.clone()));
-            queues.push(Arc::new(queue));
-        }
-    }
-    for queue in &queues {
-        let delivery = (service.shutdown.clone()).run_until_cancelled_owned(queue.clone().run());
-        service.spawn_task(async {
-            delivery.await;
-            Ok(())
-        });
-    }
-    if (configs.iter()).any(|config| config.include.contains(&MessageKind::FleetProblems)) {
-        tokio::spawn(watch_fleet_problems(
-            server.store,
-            Arc::new(service.mesh.clone()),
-        ));
-    }
-    if server.is_console || !queues.is_empty() {
-        service
-            .add_metrics(move |writer| writer.write_snapshot("output", &collect_metrics(&queues)));
-    }
+    });
+    service.spawn_task(supervisor.run(service.watch_config(load_settings)));
     Ok(())
 }

@@ -239,6 +239,11 @@ impl MeshHandle {
         self.track_submission(|mesh, now| mesh.submit_own_command(now, command))
     }
 
+    /// See [`Mesh::set_has_outputs`].
+    pub fn set_has_outputs(&self, has_outputs: bool) {
+        self.apply_input(|state, _| state.mesh.set_has_outputs(has_outputs));
+    }
+
     pub(crate) fn install_certificate(&self, certificate: &hmesh_identity::Certificate) -> bool {
         self.apply_input(|state, now| state.mesh.install_certificate(now, certificate))
     }

@@ -15,11 +15,11 @@ pub mod listener;
 pub mod metrics;
 mod problem_metrics;
 mod process;
-mod reload;
+pub mod reload;
 mod resolver;
 mod response_logs;
 pub mod service;
-mod tls;
+pub mod tls;
 
 pub use check::check_service;
 pub use driver::MeshHandle;

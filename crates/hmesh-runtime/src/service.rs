@@ -1,6 +1,5 @@
 //! What a node and a console have in common: the mesh, its files, the alert store and the HTTP server.
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,11 +23,11 @@ use crate::driver::{Clock, Driver, DriverMessage, MeshHandle};
 use crate::drop_log::log_drops;
 use crate::http::{Api, IngestApi, MetricsSource, Server};
 use crate::line_store::LineStore;
-use crate::listener::{Listener, count_refused_connections};
+use crate::listener::count_refused_connections;
 use crate::metrics::MetricsWriter;
 use crate::problem_metrics::write_own_problems;
 use crate::process::count_dropped_log_lines;
-use crate::reload::Reloader;
+use crate::reload::{ConfigWatcher, Reloader};
 use crate::resolver::resolve_names;
 
 /// How long requests in progress may take to finish after SIGTERM.
@@ -157,15 +156,17 @@ impl Service {
         }
         let credentials_directory = config.credentials_directory;
         tokio::spawn(store_renewals(mesh.clone(), credentials_directory.clone()));
-        let http_tls = server.listener.tls.clone();
         let reloader = Reloader {
+            initial_config: crate::config::read_toml(&config.config_path)?,
             config_path: config.config_path,
             check_config: config.check_config,
             data_directory: config.data_directory.clone(),
             credentials_directory,
             mesh: mesh.clone(),
             tokens: server.tokens.clone(),
-            listeners: Vec::from_iter(http_tls.map(|tls| (config.http.listen, tls))),
+            http_address: config.http.listen,
+            http_tls: server.listener.tls.clone(),
+            reloads: tokio::sync::watch::Sender::new(()),
         };
         tokio::spawn(hmesh_alerts::run_annotation_sharing(
             alerts.clone(),
@@ -214,9 +215,14 @@ impl Service {
         Ok(service)
     }
 
-    /// Makes SIGHUP reload the TLS files of `listener`, which is configured with `address`.
-    pub fn add_reloadable_listener(&mut self, address: SocketAddr, listener: &Listener) {
-        (self.reloader.listeners).extend(listener.tls.clone().map(|tls| (address, tls)));
+    /// Returns a watcher that calls `load_config` after each SIGHUP that finds a well-formed file.
+    pub fn watch_config<T>(&self, load_config: fn(&Path) -> anyhow::Result<T>) -> ConfigWatcher<T> {
+        ConfigWatcher {
+            config_path: self.reloader.config_path.clone(),
+            load_config,
+            reloads: self.reloader.reloads.subscribe(),
+            shutdown: self.shutdown.clone(),
+        }
     }
 
     /// Makes each scrape of `/metrics` call `source`.

@@ -17,7 +17,7 @@ use crate::config::TlsConfig;
 pub struct ServerTls(Arc<Mutex<TlsAcceptor>>);
 
 impl ServerTls {
-    pub fn load(config: &TlsConfig) -> anyhow::Result<Self> {
+    pub(crate) fn load(config: &TlsConfig) -> anyhow::Result<Self> {
         Ok(Self(Arc::new(Mutex::new(build_acceptor(config)?))))
     }
 
@@ -27,7 +27,7 @@ impl ServerTls {
         Ok(())
     }
 
-    pub fn get_acceptor(&self) -> TlsAcceptor {
+    pub(crate) fn get_acceptor(&self) -> TlsAcceptor {
         self.0.lock().clone()
     }
 }

@@ -6,11 +6,13 @@ mod file;
 pub mod framing;
 mod pacer;
 mod relp;
+mod supervisor;
 mod syslog;
 mod window_detector;
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -18,13 +20,13 @@ use hmesh_event::{SourceSettings, TimeZone};
 use hmesh_runtime::config::TlsConfig;
 use hmesh_runtime::descriptors::DescriptorUse;
 use hmesh_runtime::listener::{Connection, Listener};
-use hmesh_runtime::service::Service;
+use hmesh_runtime::tls::ServerTls;
 use tokio_util::sync::CancellationToken;
 
 use self::buffer::{BufferPool, BufferedConnection};
 use self::file::FileInputs;
-pub use self::file::open_file_inputs;
 use self::pacer::ReadPacer;
+pub use self::supervisor::{check_inputs, start_inputs};
 use crate::config::{InputConfig, InputKind};
 use crate::pipeline::{DropReason, EventStream, Ingestor, Protocol};
 
@@ -71,7 +73,7 @@ fn get_endpoint(config: &InputConfig) -> anyhow::Result<Endpoint<'_>> {
 }
 
 /// Fails if [`start_input`] would refuse `config`. It binds no port.
-pub fn check_input(config: &InputConfig) -> anyhow::Result<()> {
+fn check_input(config: &InputConfig) -> anyhow::Result<()> {
     match get_endpoint(config)? {
         Endpoint::Files(pattern) => file::parse_pattern(pattern).map(drop),
         Endpoint::Tcp(_, Some(tls)) => tls.check_files(),
@@ -79,30 +81,33 @@ pub fn check_input(config: &InputConfig) -> anyhow::Result<()> {
     }
 }
 
-/// Binds the input's port or starts following its files, as a task of `service`.
-pub fn start_input(
-    service: &mut Service,
+type InputTask = Pin<Box<dyn Future<Output = anyhow::Result<()>> + Send>>;
+
+/// Binds the input's port or starts following its files. Returns its task, which ends after `shutdown`, and its TLS settings.
+fn start_input(
     ingestor: &Arc<Ingestor>,
     config: &InputConfig,
     file_inputs: &Arc<FileInputs>,
-) -> anyhow::Result<()> {
+    shutdown: CancellationToken,
+) -> anyhow::Result<(InputTask, Option<ServerTls>)> {
     let input = Input {
         ingestor: ingestor.clone(),
         time_zone: config.time_zone.clone().map(|name| name.0),
         settings: Arc::new(config.get_source_settings()),
-        shutdown: service.shutdown.clone(),
+        shutdown,
         buffers: BufferPool::default(),
     };
     let kind = config.kind;
     match get_endpoint(config)? {
         Endpoint::Files(pattern) => {
-            service.spawn_task(file::follow_files(input, pattern, file_inputs.clone())?);
+            let task = file::follow_files(input, pattern, file_inputs.clone())?;
+            Ok((Box::pin(task), None))
         }
         Endpoint::Udp(address) => {
             let socket = syslog::bind_udp(address)
                 .with_context(|| format!("cannot listen on UDP {address}"))?;
             tracing::info!(?kind, address = %socket.local_addr()?, "listening");
-            service.spawn_task(syslog::serve_datagrams(input, socket));
+            Ok((Box::pin(syslog::serve_datagrams(input, socket)), None))
         }
         Endpoint::Tcp(address, tls) => {
             let mut listener = Listener::bind(address, tls, DescriptorUse::Input)?;
@@ -117,18 +122,18 @@ pub fn start_input(
                     ))
                 });
             }
-            service.add_reloadable_listener(address, &listener);
+            let tls = listener.tls.clone();
             tracing::info!(?kind, address = %listener.get_address()?, "listening");
-            service.spawn_task(async move {
+            let task = async move {
                 let shutdown = input.shutdown.clone();
                 let handler =
                     move |connection, peer| serve_connection(input, kind, pacer, connection, peer);
                 listener.serve_connections(shutdown, handler).await;
                 Ok(())
-            });
+            };
+            Ok((Box::pin(task), tls))
         }
     }
-    Ok(())
 }
 
 async fn serve_connection(

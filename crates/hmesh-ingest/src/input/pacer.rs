@@ -70,20 +70,24 @@ pub struct ReadPacer {
     /// The input since the last poll.
     load_bytes: AtomicUsize,
     pub max_pause: Duration,
+    _reactor: tokio_util::task::AbortOnDropHandle<()>,
 }
 
 impl ReadPacer {
-    /// Spawns a task that runs as long as the runtime does. A `max_pause` of zero disables batching.
+    /// Spawns a task that runs as long as the pacer exists. A `max_pause` of zero disables batching.
     pub fn start(max_pause: Duration) -> io::Result<Arc<Self>> {
         let poll = mio::Poll::new()?;
-        let pacer = Arc::new(Self {
-            registry: poll.registry().try_clone()?,
-            wakers: Mutex::default(),
-            load_bytes: AtomicUsize::new(0),
-            max_pause,
-        });
-        tokio::spawn(pacer.clone().run_reactor(poll, PauseTimer::new()?));
-        Ok(pacer)
+        let (registry, timer) = (poll.registry().try_clone()?, PauseTimer::new()?);
+        Ok(Arc::new_cyclic(|pacer| {
+            let reactor = tokio::spawn(Self::run_reactor(pacer.clone(), max_pause, poll, timer));
+            Self {
+                registry,
+                wakers: Mutex::default(),
+                load_bytes: AtomicUsize::new(0),
+                max_pause,
+                _reactor: tokio_util::task::AbortOnDropHandle::new(reactor),
+            }
+        }))
     }
 
     /// Counts `byte_count` toward the size of the current batch.
@@ -96,9 +100,14 @@ impl ReadPacer {
         self.add_load(BULK_BATCH_BYTES);
     }
 
-    async fn run_reactor(self: Arc<Self>, mut poll: mio::Poll, timer: PauseTimer) {
+    async fn run_reactor(
+        pacer: std::sync::Weak<Self>,
+        max_pause: Duration,
+        mut poll: mio::Poll,
+        timer: PauseTimer,
+    ) {
         let mut schedule = Schedule {
-            max_pause: self.max_pause,
+            max_pause,
             polled_at: Instant::now(),
             busy_read_count: 0,
         };
@@ -114,10 +123,11 @@ impl ReadPacer {
                 _ => wait_until_readable(&mut watcher, poll.as_raw_fd()).await,
             }
             let now = Instant::now();
-            self.wake_ready_tasks(&mut poll, &mut events);
+            let Some(pacer) = pacer.upgrade() else { return };
+            pacer.wake_ready_tasks(&mut poll, &mut events);
             // The tasks read their sockets now.
             tokio::task::yield_now().await;
-            next_poll = schedule.plan_next_poll(now, self.load_bytes.swap(0, Relaxed));
+            next_poll = schedule.plan_next_poll(now, pacer.load_bytes.swap(0, Relaxed));
         }
     }
 

@@ -324,6 +324,11 @@ impl Mesh {
         crate::control::install_certificate(&mut self.context, certificate)
     }
 
+    /// Changes [`crate::MeshConfig::has_outputs`]. A leaf that gains it fetches its site's verdicts.
+    pub fn set_has_outputs(&mut self, has_outputs: bool) {
+        self.context.config.has_outputs = has_outputs;
+    }
+
     /// Reports whether the next start would lack the certificate of the last `SetCertificate`.
     pub fn set_certificate_unsaved(&mut self, is_unsaved: bool) {
         self.diagnosis.is_certificate_unsaved = is_unsaved;

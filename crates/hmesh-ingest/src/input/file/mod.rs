@@ -101,6 +101,7 @@ pub fn follow_files(
                 std::thread::sleep(POLL_INTERVAL);
             }
         }
+        ingestor.add_unterminated_bytes(-reported_bytes);
         if let Err(error) = input.lock_registry().sync_entries() {
             tracing::warn!(%error, "cannot save the positions of the followed files");
         }
