@@ -1,5 +1,6 @@
 //! Tests of the `hmesh` binary, on real processes, sockets and disks.
 
+mod audit;
 mod backtest;
 mod blocks;
 mod cluster_commands;

@@ -11,14 +11,14 @@ use crate::harness::{DETECTION_TIMEOUT, Fleet, RECOVERY_TIMEOUT, read_test_rules
 /// Longer than a lease, after which a second sender would repeat a message.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(5);
 
-struct Webhook {
-    url: String,
-    bodies: Receiver<Value>,
+pub struct Webhook {
+    pub url: String,
+    pub bodies: Receiver<Value>,
     _runtime: tokio::runtime::Runtime,
 }
 
 impl Webhook {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let (runtime, (sender, bodies)) =
             (tokio::runtime::Runtime::new().unwrap(), mpsc::channel());
         let listener = runtime
@@ -46,7 +46,7 @@ impl Webhook {
     }
 }
 
-fn append_config(fleet: &Fleet, name: &str, text: &str) {
+pub fn append_config(fleet: &Fleet, name: &str, text: &str) {
     let path = fleet.cluster.get_config_path(fleet.find_member(name));
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + "\n" + text).unwrap();
 }

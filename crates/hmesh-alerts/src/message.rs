@@ -18,6 +18,8 @@ pub enum MessageKind {
     IncidentUpdates,
     /// The start and the end of a site's silence, or of one of its problems.
     FleetProblems,
+    /// Failed authentication, commands, and analysts' lookups.
+    Audit,
 }
 
 /// What a [`Report`] is about.
@@ -28,6 +30,8 @@ pub enum ReportType {
     IncidentUpdate,
     /// See [`MessageKind::FleetProblems`].
     FleetProblem,
+    /// See [`MessageKind::Audit`].
+    Audit,
 }
 
 /// A message that is no alert or finding.

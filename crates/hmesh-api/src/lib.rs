@@ -155,6 +155,22 @@ pub struct LineKey {
     pub fingerprint: u32,
 }
 
+/// A signed command, as the audit trail shows it.
+pub struct CommandSummary {
+    /// The same in every process.
+    pub id: u64,
+    /// Its kind, in snake case.
+    pub command: &'static str,
+    /// What it concerns, for people.
+    pub subject: String,
+    /// The name of the operator or console.
+    pub signer: String,
+    /// The signer's key.
+    pub signer_key: hmesh_identity::PublicKey,
+    /// By the signer's clock.
+    pub issued_at_ms: i64,
+}
+
 /// Something that the driver must do or learn.
 pub enum Output {
     /// An instruction to the transport.
@@ -196,6 +212,8 @@ pub enum Output {
         /// What it passed.
         payload: Vec<u8>,
     },
+    /// This process has received a command that it did not hold.
+    Command(Box<CommandSummary>),
     /// A published rule pack replaces the rules in use.
     RulesChanged(Arc<RuleSet>),
     /// A peer asks for log lines of this node; reply with `answer_lookup`.

@@ -44,6 +44,7 @@ pub fn check_outputs(configs: &[OutputConfig]) -> anyhow::Result<()> {
 
 struct Supervisor {
     mesh: MeshHandle,
+    audit: hmesh_runtime::audit::AuditTrail,
     server: Server,
     /// Set once the leases of this process can be used.
     is_connected: Arc<OnceCell<()>>,
@@ -84,8 +85,9 @@ impl Supervisor {
         }
         self.mesh.set_has_outputs(!settings.configs.is_empty());
         *self.queues.lock() = queues;
-        let mut kinds = settings.configs.iter().flat_map(|config| &config.include);
-        if !kinds.any(|kind| *kind == MessageKind::FleetProblems) {
+        let kinds = BTreeSet::from_iter(settings.configs.iter().flat_map(|config| &config.include));
+        (self.audit).set_has_output(kinds.contains(&MessageKind::Audit));
+        if !kinds.contains(&MessageKind::FleetProblems) {
             self.problem_watcher = JoinSet::new();
         } else if self.problem_watcher.is_empty() {
             let (store, mesh) = (self.server.store.clone(), Arc::new(self.mesh.clone()));
@@ -144,6 +146,7 @@ pub fn start_outputs(
     let is_console = identity.role == Role::Console;
     let mut supervisor = Supervisor {
         mesh: service.mesh.clone(),
+        audit: service.audit.clone(),
         server: Server {
             store: service.alerts.clone(),
             name: identity.name.clone(),

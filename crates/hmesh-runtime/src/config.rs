@@ -29,6 +29,10 @@ pub struct HttpConfig {
     /// People with their own tokens. An incident's history names them.
     #[serde(rename = "user", skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<UserConfig>,
+    /// Lets a reverse proxy name the user, so that its single sign-on replaces tokens. Off by default because
+    /// any client at its addresses can then be any user. Turn it on behind a proxy that authenticates every
+    /// request and overwrites the header. See journal/design/audit-trail.md.
+    pub proxy: Option<ProxyConfig>,
     /// Serves HTTPS.
     pub tls: Option<TlsConfig>,
 }
@@ -42,6 +46,7 @@ impl Default for HttpConfig {
             read_token: None,
             admin_token: None,
             users: Vec::new(),
+            proxy: None,
             tls: None,
         }
     }
@@ -75,14 +80,26 @@ impl HttpConfig {
     }
 }
 
+/// The `[http.proxy]` section.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProxyConfig {
+    /// The proxy's IP addresses.
+    pub addresses: Vec<std::net::IpAddr>,
+    /// The header with the name of the authenticated user.
+    pub user_header: String,
+    /// The role of a user who has no `[[http.user]]`. Without it, such a user is refused.
+    pub role: Option<UserRole>,
+}
+
 /// An `[[http.user]]` section.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct UserConfig {
     /// Unique among the users.
     pub name: String,
-    /// Unique among all tokens.
-    pub token: Token,
+    /// Unique among all tokens. A user without one signs in through the proxy.
+    pub token: Option<Token>,
     /// What the token permits.
     #[serde(default)]
     pub role: UserRole,

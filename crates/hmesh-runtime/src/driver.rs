@@ -381,6 +381,7 @@ pub(crate) struct Driver {
     pub transport: Transport,
     pub messages: mpsc::UnboundedReceiver<DriverMessage>,
     pub alerts: AlertStore,
+    pub audit: crate::audit::AuditTrail,
     /// Answers the requests that leaves forward.
     pub alert_router: axum::Router,
     pub lines: Arc<LineStore>,
@@ -538,6 +539,7 @@ impl Driver {
                 let version = format!("{:016x}", rules.version());
                 tracing::info!(version, rule_count = rules.rules().len(), "rules changed");
             }
+            Output::Command(summary) => self.audit.record_command(*summary),
             Output::Announcement { sender, payload } => {
                 _ = self.handle.0.announcements.send((sender, payload))
             }

@@ -1,6 +1,7 @@
 //! What a node and a console have in common: the driver of the protocol, the HTTP server with its
 //! authentication, TLS and metrics. [`Service`] starts them.
 
+pub mod audit;
 mod certificate_file;
 mod check;
 pub mod config;

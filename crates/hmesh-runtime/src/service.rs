@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
 
+use crate::audit::AuditTrail;
 use crate::certificate_file::store_renewals;
 use crate::config::HttpConfig;
 use crate::data_directory::{check_recorded_fleet, record_fleet};
@@ -67,6 +68,8 @@ pub struct Service {
     pub mesh: MeshHandle,
     /// The alerts that the mesh has reported.
     pub alerts: AlertStore,
+    /// The audit trail.
+    pub audit: AuditTrail,
     /// Cancelled when the shutdown begins.
     pub shutdown: CancellationToken,
     /// The original lines of matched events.
@@ -173,7 +176,9 @@ impl Service {
             Arc::new(mesh.clone()),
         ));
         let alert_router = hmesh_alerts::build_router(alerts.clone(), Arc::new(mesh.clone()));
+        let (audit, audit_reports) = AuditTrail::new(identity.name.clone());
         let driver = Driver {
+            audit: audit.clone(),
             alert_router: alert_router.clone(),
             handle: mesh.clone(),
             transport,
@@ -192,6 +197,7 @@ impl Service {
         let mut service = Self {
             mesh,
             alerts,
+            audit: audit.clone(),
             shutdown: CancellationToken::new(),
             lines,
             ingest_api: None,
@@ -203,6 +209,8 @@ impl Service {
             metrics_sources: Vec::new(),
             signals,
         };
+        let (store, shutdown) = (service.alerts.clone(), service.shutdown.clone());
+        service.spawn_task(audit.store_reports(audit_reports, store, shutdown));
         let mesh = service.mesh.clone();
         service.add_metrics(move |writer| {
             write_identity_metrics(writer, &mesh.run_query(|mesh| mesh.get_identity()));
@@ -247,7 +255,9 @@ impl Service {
             ingest_api: self.ingest_api,
         });
         (self.tasks).spawn(log_drops(api.clone(), self.shutdown.clone()));
-        let server = self.server.serve_api(api, self.shutdown.clone());
+        let server = self
+            .server
+            .serve_api(api, self.audit, self.shutdown.clone());
         self.tasks.spawn(async {
             server.await;
             Ok(())

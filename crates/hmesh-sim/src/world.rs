@@ -524,6 +524,7 @@ impl<'a> World<'a> {
                     self.console_store.clear_single_source(alert_id)
                 }
                 Output::RulesChanged(_)
+                | Output::Command(_)
                 | Output::Announcement { .. }
                 | Output::LinesRequested { .. }
                 | Output::ApiRequested { .. }

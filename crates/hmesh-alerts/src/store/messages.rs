@@ -98,6 +98,7 @@ impl Receiver {
                 .map(Message::from),
             MessageKind::IncidentUpdates => find_report(ReportType::IncidentUpdate)?,
             MessageKind::FleetProblems => find_report(ReportType::FleetProblem)?,
+            MessageKind::Audit => find_report(ReportType::Audit)?,
         };
         Ok(match message {
             Some(message)

@@ -1,4 +1,4 @@
-//! The `reports` table: the messages about analysts' actions and the fleet's problems, in order.
+//! The `reports` table: the messages about analysts' actions, the fleet's problems and the audit trail, in order.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +25,18 @@ fn insert_report(
             Document(report)
         ])
         .map(drop)
+}
+
+impl super::AlertStore {
+    /// Queues `reports` for the outputs. One whose `id` is already stored is ignored.
+    pub async fn add_reports(&self, reports: Vec<Report>) -> Result<(), super::StoreError> {
+        let insertion = self.write(move |transaction| {
+            (reports.iter()).try_for_each(|report| insert_report(transaction, report, None))
+        });
+        insertion.await?;
+        self.advance_revision();
+        Ok(())
+    }
 }
 
 /// Returns the highest sequence that a report has had.

@@ -187,4 +187,8 @@ const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
 if (linkToken) history.replaceState(null, "", "#incidents");
 const initialToken = linkToken ?? sessionStorage.getItem(TOKEN_KEY);
 if (initialToken) signIn(initialToken);
-else showSignIn("");
+else {
+  showSignIn("");
+  // Behind a proxy with single sign-on, the page needs no token.
+  fetchJson("proxy-user").then(({ user }) => user && signIn(""), console.warn);
+}

@@ -18,6 +18,7 @@ pub mod responses;
 mod revocation;
 mod site_clocks;
 mod status;
+mod summary;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -262,19 +263,20 @@ impl Control {
             return;
         }
         context.request_reconciliation();
-        let Some((
-            ControlEntry {
-                issued_at_ms,
-                mut command,
-            },
-            signer,
-        )) = read_entry(context, log).zip(context.logs.get_origin(log))
+        let Some((entry, signer)) = read_entry(context, log).zip(context.logs.get_origin(log))
         else {
             return context.count_drop("control_malformed");
         };
-        if !command.may_be_signed_by(signer.role) {
+        if !entry.command.may_be_signed_by(signer.role) {
             return context.count_drop("control_unauthorized");
         }
+        // The records that the start loads have been reported before.
+        if self.history_knowledge.stored_at_start.is_some()
+            && let Some(summary) = summary::summarize_command(log, &entry, &signer)
+        {
+            (context.outputs).push_back(hmesh_api::Output::Command(Box::new(summary)));
+        }
+        let (issued_at_ms, mut command) = (entry.issued_at_ms, entry.command);
         let mut header = PackHeader::default();
         if let ControlCommand::PublishRules(sources) = &mut command {
             let sources = std::mem::take(sources);

@@ -230,7 +230,7 @@ impl Fleet {
                 Output::SingleSourceCleared { alert_id } => {
                     self.hosts[host].single_sources.remove(&alert_id);
                 }
-                Output::RulesChanged(_) | Output::Announcement { .. } => {}
+                Output::RulesChanged(_) | Output::Command(_) | Output::Announcement { .. } => {}
             }
         }
         if !self.hosts[host].is_disk_stalled {

@@ -1,6 +1,8 @@
 //! Bearer tokens and what each permits.
 
+use std::borrow::Cow;
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,11 +19,15 @@ use hmesh_alerts::{ApiError, UserName};
 use parking_lot::RwLock;
 use serde_json::{Value, json};
 
+use super::audited_requests::{PendingRecord, describe_request};
 use super::blocks::{COMMANDS_PATH, FIREWALL_PATHS};
 use super::discard::discard_request;
-use crate::config::{HttpConfig, Token, UserRole};
+use crate::audit::AuditTrail;
+use crate::config::{HttpConfig, ProxyConfig, Token, UserRole};
 
 const ADMIN_TOKEN_FILE_NAME: &str = "admin.token";
+/// No proxy may name these.
+const SHARED_ACCOUNT_NAMES: [&str; 3] = ["admin", "read", "ingest"];
 
 /// A class of requests. The admin token has all of them.
 #[derive(Clone, Copy)]
@@ -40,15 +46,22 @@ pub enum Permission {
     Admin,
 }
 
+#[derive(Clone)]
 struct Account {
     name: String,
     role: UserRole,
     may_block: bool,
     /// Compares in constant time.
-    token_hash: blake3::Hash,
+    token_hash: Option<blake3::Hash>,
 }
 
-struct Accounts(Vec<Account>);
+struct Accounts {
+    accounts: Vec<Account>,
+    proxy: Option<ProxyConfig>,
+}
+
+/// A refused request, with its user if that is known.
+type Refusal = (ApiError, Option<String>);
 
 impl Accounts {
     fn load(config: &HttpConfig, data_directory: &Path) -> anyhow::Result<Self> {
@@ -66,14 +79,14 @@ impl Accounts {
             ("read", UserRole::Read, config.read_token.as_ref()),
             ("ingest", UserRole::Ingest, config.ingest_token.as_ref()),
         ];
-        let build_account = |name: &str, role, token: &Token| Account {
+        let build_account = |name: &str, role, token: Option<&Token>| Account {
             name: name.to_owned(),
             role,
             may_block: role == UserRole::Admin,
-            token_hash: blake3::hash(token.as_str().as_bytes()),
+            token_hash: token.map(|token| blake3::hash(token.as_str().as_bytes())),
         };
         let mut accounts: Vec<Account> = (shared_tokens.into_iter())
-            .filter_map(|(name, role, token)| Some(build_account(name, role, token?)))
+            .filter_map(|(name, role, token)| Some(build_account(name, role, Some(token?))))
             .collect();
         for user in &config.users {
             let (name, limit) = (user.name.trim(), UserName::MAX_CHARACTERS);
@@ -81,7 +94,11 @@ impl Accounts {
                 (1..=limit).contains(&name.chars().count()),
                 "[[http.user]] name {name:?} must have 1 to {limit} characters"
             );
-            let mut account = build_account(name, user.role, &user.token);
+            ensure!(
+                user.token.is_some() || config.proxy.is_some(),
+                "[[http.user]] {name:?} needs a token, unless [http.proxy] is set"
+            );
+            let mut account = build_account(name, user.role, user.token.as_ref());
             ensure!(
                 !user.may_block || matches!(user.role, UserRole::Analyst | UserRole::Admin),
                 "[[http.user]] {name:?} has may_block, which needs the role analyst"
@@ -93,21 +110,69 @@ impl Accounts {
                     "[[http.user]] name {name:?} is already in use"
                 );
                 ensure!(
-                    other.token_hash != account.token_hash,
+                    account.token_hash.is_none() || other.token_hash != account.token_hash,
                     "[[http.user]] {name:?} has the same token as {:?}",
                     other.name
                 );
             }
             accounts.push(account);
         }
-        Ok(Self(accounts))
+        if let Some(proxy) = &config.proxy {
+            axum::http::HeaderName::try_from(&proxy.user_header)
+                .context("http.proxy.user_header is no header name")?;
+            ensure!(!proxy.addresses.is_empty(), "http.proxy.addresses is empty");
+        }
+        Ok(Self {
+            accounts,
+            proxy: config.proxy.clone(),
+        })
+    }
+
+    /// Returns the user that a trusted proxy names in `request`, which has come from `address`.
+    fn find_proxy_user(&self, request: &Request, address: IpAddr) -> Option<Cow<'_, Account>> {
+        let is_trusted = |listed: &IpAddr| listed.to_canonical() == address.to_canonical();
+        let proxy = (self.proxy.as_ref()).filter(|proxy| proxy.addresses.iter().any(is_trusted))?;
+        // A browser adds the proxy's cookie to the requests of any other page too.
+        let is_cross_site = (request.headers().get("sec-fetch-site"))
+            .is_some_and(|site| site != "same-origin" && site != "none");
+        // A proxy that appends would leave the client's own value in place.
+        let [name] = Vec::from_iter(request.headers().get_all(&proxy.user_header))[..] else {
+            return None;
+        };
+        let name = str::from_utf8(name.as_bytes()).ok()?.trim();
+        if is_cross_site
+            || SHARED_ACCOUNT_NAMES.contains(&name)
+            || !(1..=UserName::MAX_CHARACTERS).contains(&name.chars().count())
+        {
+            return None;
+        }
+        let listed = self.accounts.iter().find(|account| account.name == name);
+        listed.map(Cow::Borrowed).or_else(|| {
+            Some(Cow::Owned(Account {
+                name: name.to_owned(),
+                role: proxy.role?,
+                may_block: proxy.role == Some(UserRole::Admin),
+                token_hash: None,
+            }))
+        })
+    }
+
+    /// Whether `headers` have any credentials, so that a refusal is a failed authentication.
+    fn has_credentials(&self, headers: &HeaderMap) -> bool {
+        let proxy_header = self.proxy.as_ref().map(|proxy| &*proxy.user_header);
+        (["authorization", "x-api-key"]
+            .into_iter()
+            .chain(proxy_header))
+        .any(|name| headers.contains_key(name))
     }
 
     fn find_account(
         &self,
-        headers: &HeaderMap,
+        request: &Request,
+        address: IpAddr,
         permission: Permission,
-    ) -> Result<&Account, ApiError> {
+    ) -> Result<Cow<'_, Account>, Refusal> {
+        let headers = request.headers();
         let hash = match get_credentials(headers, "bearer") {
             Some(token) => Some(blake3::hash(token.as_bytes())),
             None if matches!(permission, Permission::ReadBlocks) => {
@@ -115,13 +180,15 @@ impl Accounts {
             }
             None => None,
         };
-        let mut accounts = (self.0.iter())
-            .filter(|account| Some(account.token_hash) == hash)
+        let mut accounts = (self.accounts.iter())
+            .filter(|account| hash.is_some() && account.token_hash == hash)
+            .map(Cow::Borrowed)
+            .chain(self.find_proxy_user(request, address))
             .peekable();
-        if accounts.peek().is_none() {
+        let Some(first_account) = accounts.peek().cloned() else {
             let message = "missing or wrong token: send the header `Authorization: Bearer TOKEN`";
-            return Err(ApiError::new(StatusCode::UNAUTHORIZED, message));
-        }
+            return Err((ApiError::new(StatusCode::UNAUTHORIZED, message), None));
+        };
         let (roles, requirement): (&[UserRole], _) = match permission {
             Permission::Ingest => (&[UserRole::Ingest], "ingest_token"),
             Permission::ReadBlocks => (
@@ -140,10 +207,9 @@ impl Accounts {
                     || matches!(permission, Permission::Block) && account.may_block
             })
             .ok_or_else(|| {
-                ApiError::new(
-                    StatusCode::FORBIDDEN,
-                    format!("this request needs the {requirement}"),
-                )
+                let message = format!("this request needs the {requirement}");
+                let error = ApiError::new(StatusCode::FORBIDDEN, message);
+                (error, Some(first_account.name.clone()))
             })
     }
 }
@@ -181,19 +247,29 @@ impl Tokens {
         authorization: &ConnectionAuthorization,
     ) -> Result<Request, ApiError> {
         let accounts = self.0.read().clone();
-        match accounts.find_account(request.headers(), permission) {
+        match accounts.find_account(&request, authorization.address, permission) {
             Ok(_) if matches!(permission, Permission::Ingest) => {}
             Ok(account) => {
                 _ = request
                     .extensions_mut()
                     .insert(UserName(account.name.clone()))
             }
-            Err(error) => {
+            Err((error, user)) => {
+                let details = describe_request(&request, authorization.address, false);
+                match user {
+                    Some(user) => {
+                        (authorization.audit).record_request(&user, "request_forbidden", details)
+                    }
+                    None if accounts.has_credentials(request.headers()) => {
+                        authorization.audit.record_failure(details)
+                    }
+                    None => {}
+                }
                 discard_request(request).await;
                 return Err(error);
             }
         }
-        authorization.0.store(true, Ordering::Relaxed);
+        authorization.is_granted.store(true, Ordering::Relaxed);
         Ok(request)
     }
 }
@@ -202,21 +278,49 @@ impl Tokens {
 pub async fn list_users(
     State((tokens, is_console)): State<(Tokens, bool)>,
     Extension(UserName(name)): Extension<UserName>,
+    Extension(authorization): Extension<ConnectionAuthorization>,
+    request: Request,
 ) -> Json<Value> {
     let accounts = tokens.0.read();
+    let listed = &accounts.accounts;
+    let unlisted = (accounts.find_proxy_user(&request, authorization.address))
+        .filter(|account| matches!(account, Cow::Owned(_)));
     let users =
-        (accounts.0.iter()).map(|account| json!({"name": account.name, "role": account.role, "may_block": is_console && account.may_block}));
+        (listed.iter().chain(unlisted.as_deref())).map(|account| json!({"name": account.name, "role": account.role, "may_block": is_console && account.may_block}));
     Json(json!({"current_user": name, "users": Vec::from_iter(users)}))
 }
 
-/// A request extension that records whether any request of the connection was authorized.
-#[derive(Clone, Default)]
-pub struct ConnectionAuthorization(Arc<AtomicBool>);
+/// Answers `GET /v1/proxy-user`, from which the page learns whether it needs a token.
+pub async fn get_proxy_user(
+    State(tokens): State<Tokens>,
+    Extension(authorization): Extension<ConnectionAuthorization>,
+    request: Request,
+) -> Json<Value> {
+    let accounts = tokens.0.read();
+    let account = accounts.find_proxy_user(&request, authorization.address);
+    Json(json!({"user": account.as_ref().map(|account| &account.name)}))
+}
+
+/// A request extension with the connection's client, and whether any of its requests was authorized.
+#[derive(Clone)]
+pub struct ConnectionAuthorization {
+    address: IpAddr,
+    audit: AuditTrail,
+    is_granted: Arc<AtomicBool>,
+}
 
 impl ConnectionAuthorization {
+    pub(super) fn new(address: IpAddr, audit: AuditTrail) -> Self {
+        Self {
+            address,
+            audit,
+            is_granted: Arc::default(),
+        }
+    }
+
     /// Returns whether a request of this connection had a valid token.
     pub fn is_granted(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.is_granted.load(Ordering::Relaxed)
     }
 }
 
@@ -237,7 +341,14 @@ pub async fn authorize_request(
     let request = tokens
         .admit_request(request, permission, &authorization)
         .await?;
-    Ok(next.run(request).await)
+    let (audit, address) = (&authorization.audit, authorization.address);
+    let record = (request.extensions().get())
+        .and_then(|UserName(user)| PendingRecord::begin(audit, &request, address, user));
+    let response = next.run(request).await;
+    if let Some(record) = record {
+        record.finish(response.status());
+    }
+    Ok(response)
 }
 
 /// Many firewalls cannot send a bearer token. Returns the API key of a CrowdSec bouncer, or the

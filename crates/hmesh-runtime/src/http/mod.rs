@@ -1,5 +1,6 @@
 //! The HTTP server of a node or a console.
 
+mod audited_requests;
 mod auth;
 mod blocks;
 mod discard;
@@ -31,6 +32,7 @@ pub(crate) use self::forwarding::answer_member;
 use self::idle_timer::IdleTimer;
 pub use self::parameters::Parameters;
 pub(crate) use self::routes::{Api, MetricsSource, collect_metrics};
+use crate::audit::AuditTrail;
 use crate::config::{HttpConfig, TlsConfig};
 use crate::descriptors::DescriptorUse;
 use crate::listener::{Connection, Listener};
@@ -87,12 +89,13 @@ impl Server {
     }
 
     /// Serves until `shutdown`, and then until the requests in progress are answered.
-    pub async fn serve_api(self, api: Arc<Api>, shutdown: CancellationToken) {
+    pub async fn serve_api(self, api: Arc<Api>, audit: AuditTrail, shutdown: CancellationToken) {
         let ingest_api = api.ingest_api.clone();
         let router = routes::build_router(api, self.tokens.clone(), &shutdown);
         let handlers = Arc::new(Handlers {
             router: TowerToHyperService::new(router),
             tokens: self.tokens,
+            audit,
             ingest_api,
         });
         self.listener
@@ -128,6 +131,7 @@ struct ClientAddress(std::net::IpAddr);
 struct Handlers {
     router: TowerToHyperService<Router>,
     tokens: Tokens,
+    audit: AuditTrail,
     ingest_api: Option<Arc<dyn IngestApi>>,
 }
 
@@ -159,7 +163,7 @@ async fn serve_connection(
     handlers: Arc<Handlers>,
     shutdown: CancellationToken,
 ) {
-    let authorization = ConnectionAuthorization::default();
+    let authorization = ConnectionAuthorization::new(address.0, handlers.audit.clone());
     let idle_timer = IdleTimer::new(IDLE_TIMEOUT);
     let service = service_fn(|request| {
         idle_timer.suspend_during(handlers.handle_request(request, address, &authorization))

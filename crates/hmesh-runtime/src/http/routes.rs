@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
 use super::IngestApi;
-use super::auth::{Tokens, authorize_request, list_users};
+use super::auth::{Tokens, authorize_request, get_proxy_user, list_users};
 use super::forwarding::route_to_store;
 use super::parameters::Parameters;
 use crate::driver::{FAILOVER_TIMEOUT, MeshHandle, RETRY_INTERVAL, get_unix_ms};
@@ -81,7 +81,8 @@ pub fn build_router(api: Arc<Api>, tokens: Tokens, shutdown: &CancellationToken)
         .with_state(api.clone())
         .merge(alert_routes)
         .merge(super::blocks::build_router(api.mesh.clone()))
-        .route_layer(from_fn_with_state(tokens, authorize_request))
+        .route_layer(from_fn_with_state(tokens.clone(), authorize_request))
+        .route("/v1/proxy-user", get(get_proxy_user).with_state(tokens))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness).with_state(api))
         .merge(hmesh_alerts::build_page_router())
