@@ -77,10 +77,7 @@ impl OperatorArguments {
         self,
         command: impl AsyncFnOnce(&Credentials, &ApiClient) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let now_ms = jiff::Timestamp::now().as_millisecond();
-        let credentials = read_credentials(&self.operator_directory)?;
-        check_operator(&credentials, now_ms)
-            .with_context(|| self.operator_directory.display().to_string())?;
+        let credentials = read_operator(&self.operator_directory)?;
         (self.server).run_with_client(async |client| command(&credentials, client).await)
     }
 
@@ -127,6 +124,14 @@ pub(super) async fn warn_unless_spread(client: &ApiClient) {
             "warning: the command is stored here only, and spreads when a peer accepts this server"
         );
     }
+}
+
+/// Reads the credentials in `directory`, which must be those of an operator and not expired.
+pub(super) fn read_operator(directory: &std::path::Path) -> anyhow::Result<Credentials> {
+    let credentials = read_credentials(directory)?;
+    check_operator(&credentials, jiff::Timestamp::now().as_millisecond())
+        .with_context(|| directory.display().to_string())?;
+    Ok(credentials)
 }
 
 fn check_operator(credentials: &Credentials, now_ms: i64) -> anyhow::Result<()> {

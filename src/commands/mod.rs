@@ -10,6 +10,8 @@ mod console;
 mod control;
 mod demo;
 mod entity;
+mod incident;
+mod incident_archive;
 mod join;
 mod keygen;
 mod load;
@@ -49,7 +51,10 @@ pub enum Command {
     Alerts(alerts::Arguments),
     /// Print the events and scores of an address, user or domain
     Entity(entity::Arguments),
-    /// Check an alert's exported proof offline
+    /// Export an incident
+    #[command(subcommand)]
+    Incident(incident::Command),
+    /// Check an alert's exported proof or an incident's archive offline
     Verify(verify::Arguments),
     /// Run a console: the fleet's alert store, the analysts' page and the outputs
     Console(console::Arguments),
@@ -88,6 +93,7 @@ impl Command {
             Self::Unblock(arguments) => block::unblock_values(arguments),
             Self::Alerts(arguments) => alerts::run(arguments),
             Self::Entity(arguments) => entity::run(arguments),
+            Self::Incident(command) => incident::run(command),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Console(arguments) => console::run(arguments),
             Self::Status(arguments) => status::run(arguments),

@@ -1,12 +1,13 @@
-//! `hmesh verify`: checks an exported proof offline.
+//! `hmesh verify`: checks an exported proof or an incident's archive offline.
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hmesh_correlate::RuleSet;
+use hmesh_identity::TrustRoot;
 use hmesh_proto::{
     Alert, MAX_EXPORTED_BYTES, Trust, UNKNOWN_RULE_REASON, import_pack, import_revocations,
     verify_proof,
@@ -14,12 +15,15 @@ use hmesh_proto::{
 use hmesh_rules::{RuleSource, get_builtin_sources};
 
 use super::alerts::format_alert;
+use super::incident_archive::{
+    REVOCATIONS_FILE, RULES_FILE, format_proof_path, is_archive, read_archive,
+};
 use super::rules::read_sources;
 
 /// The arguments of `hmesh verify`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A file from "Export proof" or GET /v1/alerts/ID/proof
+    /// A file from "Export proof", GET /v1/alerts/ID/proof or `hmesh incident export`
     file: PathBuf,
     /// A directory that holds the fleet's public certificate, fleet.pem
     #[arg(long, value_name = "DIR")]
@@ -45,10 +49,7 @@ fn read_export(path: &Path) -> anyhow::Result<Vec<u8>> {
 }
 
 /// Reads a file from `GET /v1/control/revocations`.
-pub fn read_revocations(
-    trust_root: &hmesh_identity::TrustRoot,
-    path: &Path,
-) -> anyhow::Result<Trust> {
+pub fn read_revocations(trust_root: &TrustRoot, path: &Path) -> anyhow::Result<Trust> {
     import_revocations(trust_root, &read_export(path)?)
         .with_context(|| format!("{} holds no valid revocations", path.display()))
 }
@@ -64,56 +65,138 @@ fn read_rules(path: &Path) -> anyhow::Result<RuleSet> {
     Ok(RuleSet::compile(&read_sources(path)?)?)
 }
 
-fn read_trust(arguments: &Arguments) -> anyhow::Result<Trust> {
-    let trust_root = hmesh_credentials::read_trust_root(&arguments.credentials_directory)?;
-    match &arguments.revocations {
-        Some(path) => read_revocations(&trust_root, path),
-        None => Ok(Trust::new(trust_root)),
-    }
+/// What proofs are checked against.
+struct Verifier {
+    trust_root: TrustRoot,
+    /// An answer to `GET /v1/control/revocations`.
+    revocations: Option<Vec<u8>>,
+    packs: Vec<RuleSet>,
 }
 
-/// Returns the alert of the proof under the first pack that has its rule, and a line that names
-/// that pack if it is the proof's own.
-fn check_proof(arguments: &Arguments) -> anyhow::Result<(Alert, Option<String>)> {
-    let describe_error = || format!("{} is not a valid proof", arguments.file.display());
-    let mut packs = match &arguments.rules {
-        Some(path) => vec![(read_rules(path)?, None)],
-        None => (["builtin", "builtin-0.1"]
-            .into_iter()
-            .flat_map(get_builtin_sources))
-        .map(|sources| Ok((RuleSet::compile(&sources)?, None)))
-        .collect::<anyhow::Result<_>>()?,
-    };
-    let mut trust = read_trust(arguments)?;
-    let proof = read_export(&arguments.file)?;
-    if let Some(pack) = import_pack(&mut trust, &proof).with_context(describe_error)? {
-        let (operator, time) = (pack.operator.escape_debug(), pack.issued_at);
-        let note = format!("the rule is confirmed by the pack that {operator} signed at {time}");
-        packs.push((pack.rules, Some(note)));
+impl Verifier {
+    fn load(arguments: &Arguments) -> anyhow::Result<Self> {
+        let trust_root = hmesh_credentials::read_trust_root(&arguments.credentials_directory)?;
+        let read_checked =
+            |path| read_revocations(&trust_root, path).and_then(|_| read_export(path));
+        Ok(Self {
+            revocations: (arguments.revocations.as_deref().map(read_checked)).transpose()?,
+            packs: match &arguments.rules {
+                Some(path) => vec![read_rules(path)?],
+                None => (["builtin", "builtin-0.1"]
+                    .into_iter()
+                    .flat_map(get_builtin_sources))
+                .map(|sources| RuleSet::compile(&sources))
+                .collect::<Result<_, _>>()?,
+            },
+            trust_root,
+        })
     }
-    let mut results = Vec::new();
-    for (rules, note) in packs {
-        let alert = verify_proof(read_trust(arguments)?, &proof, Some(&rules))
-            .with_context(describe_error)?;
-        if alert.verified {
-            return Ok((alert, note));
+
+    fn build_trust(&self) -> anyhow::Result<Trust> {
+        Ok(match &self.revocations {
+            Some(export) => import_revocations(&self.trust_root, export)?,
+            None => Trust::new(self.trust_root.clone()),
+        })
+    }
+
+    /// Returns the alert of `proof` under the first pack that has its rule, and a line that names
+    /// that pack if it is the proof's own. Fails unless that alert is verified.
+    fn check_proof(&self, name: &str, proof: &[u8]) -> anyhow::Result<(Alert, Option<String>)> {
+        let describe_error = || format!("{name} is not a valid proof");
+        let own_pack = import_pack(&mut self.build_trust()?, proof).with_context(describe_error)?;
+        let own_pack = own_pack.iter().map(|pack| {
+            let (operator, time) = (pack.operator.escape_debug(), pack.issued_at);
+            let note =
+                format!("the rule is confirmed by the pack that {operator} signed at {time}");
+            (&pack.rules, Some(note))
+        });
+        let mut reasons = Vec::new();
+        for (rules, note) in (self.packs.iter().map(|rules| (rules, None))).chain(own_pack) {
+            let alert = verify_proof(self.build_trust()?, proof, Some(rules))
+                .with_context(describe_error)?;
+            if alert.verified {
+                return Ok((alert, note));
+            }
+            reasons.push(alert.unverified_reason.unwrap_or_default());
         }
-        results.push(alert);
+        // A pack that has the rule shows the real reason.
+        reasons.sort_by_key(|reason| reason == UNKNOWN_RULE_REASON);
+        bail!("{name} is not verified: {}", reasons[0])
     }
-    // A pack that has the rule shows the real reason.
-    results.sort_by_key(|alert| alert.unverified_reason.as_deref() == Some(UNKNOWN_RULE_REASON));
-    Ok((results.swap_remove(0), None))
 }
 
-/// Prints the alert and its evidence if the proof holds.
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (alert, pack_note) = check_proof(&arguments)?;
-    let path = arguments.file.display();
+/// Prints each alert of the archive at `path`, and what its signature shows.
+fn verify_archive(mut verifier: Verifier, path: &Path) -> anyhow::Result<()> {
+    let mut archive = read_archive(BufReader::new(File::open(path)?), &verifier.trust_root)
+        .with_context(|| format!("{} is not a valid archive", path.display()))?;
     ensure!(
-        alert.verified,
-        "{path} is not verified: {}",
-        alert.unverified_reason.unwrap_or_default()
+        !archive.alert_ids.is_empty(),
+        "{} has no alert",
+        path.display()
     );
+    let has_current_revocations = verifier.revocations.is_some();
+    verifier.revocations = (verifier.revocations).or(archive.files.remove(REVOCATIONS_FILE));
+    if let Some(signer) = &archive.signer {
+        ensure!(
+            !verifier.build_trust()?.is_revoked(signer),
+            "the key of {}, who has signed the archive, is revoked",
+            signer.name
+        );
+        // An operator could publish these rules too.
+        if let Some(bytes) = archive.files.get(RULES_FILE) {
+            let sources: Vec<RuleSource> = serde_json::from_slice(bytes).context(RULES_FILE)?;
+            verifier
+                .packs
+                .insert(0, RuleSet::compile_published(&sources)?);
+        }
+    }
+    let mut failure_count = 0;
+    for id in &archive.alert_ids {
+        let name = format_proof_path(id);
+        let result = (archive
+            .files
+            .get(&name)
+            .with_context(|| format!("{name:?} is missing")))
+        .and_then(|proof| verifier.check_proof(&format!("{name:?}"), proof));
+        match result {
+            Ok((alert, _)) if alert.id == *id => {
+                println!("verified: {}", format_alert(&alert));
+                continue;
+            }
+            Ok(_) => eprintln!("{name:?} proves another alert"),
+            Err(error) => eprintln!("{error:#}"),
+        }
+        failure_count += 1;
+    }
+    let alert_count = archive.alert_ids.len();
+    ensure!(
+        failure_count == 0,
+        "{failure_count} of {alert_count} alerts are not verified"
+    );
+    match archive.signer {
+        Some(signer) => println!(
+            "all files are as signed by {} at {}",
+            signer.name,
+            archive.exported_at.escape_debug()
+        ),
+        None => println!(
+            "the archive is not signed, so only the alerts above are proven, and none of its other files"
+        ),
+    }
+    if !has_current_revocations {
+        println!("only the archive's own revocations were checked; pass --revocations FILE");
+    }
+    Ok(())
+}
+
+/// Prints the alert and its evidence if the proof holds, or the alerts of an archive.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (verifier, bytes) = (Verifier::load(&arguments)?, read_export(&arguments.file)?);
+    if is_archive(&bytes) {
+        drop(bytes);
+        return verify_archive(verifier, &arguments.file);
+    }
+    let (alert, pack_note) = verifier.check_proof(&arguments.file.display().to_string(), &bytes)?;
     println!("verified: {}", format_alert(&alert));
     for item in &alert.evidence {
         let rules = BTreeSet::from_iter(item.list_matches().into_iter().map(|item| item.rule));

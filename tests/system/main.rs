@@ -15,6 +15,7 @@ mod durability;
 mod enrolment;
 mod entities;
 mod harness;
+mod incident_export;
 mod join;
 mod leaves;
 mod load;
