@@ -433,6 +433,20 @@ fn a_revoked_node_learns_it_and_is_not_ready() {
 }
 
 #[test]
+#[should_panic(expected = "the revoked node is ready")]
+fn a_node_that_was_revoked_while_down_learns_it_from_its_own_site() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let command = super::revocation::build_revocation(fleet.get_identity(2), true);
+    fleet.stop_host(2);
+    fleet.submit_command(0, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    fleet.restart_host(2);
+    fleet.run_for(20_000);
+    let is_ready = fleet.get_mesh(2).get_status().ready;
+    assert!(!is_ready, "the revoked node is ready");
+}
+
+#[test]
 fn the_cause_of_an_outage_is_named_with_its_address() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 3)]);
     let (console, subject) = (fleet.console, "port at 192.0.2.1:0");
