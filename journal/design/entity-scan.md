@@ -30,3 +30,29 @@ so the times measure the host.
 
 The first version stopped inside a segment, and reported a round's start. So the next request read the last segment again, and ran out of time inside the same next one. A unit test with small chunks had passed.
 A request now reads 360,000 to 670,000 observations. In a port that records 8,000 a second, that is about a minute of history, or one segment if that is more (computed). There a lookup needs `until` to be useful.
+
+A link from an event carries that event's time. If the search of the newest logs finds nothing and ends before it, the page searches up to that time instead.
+
+## Lists of values
+
+`hmesh entity --values` must check 10,000 indicators against three weeks in a minute.
+
+| option | result |
+| --- | --- |
+| one `/v1/entity` for each value | not built. Each absent value starts a scan of 1.3 s in every site |
+| only a scan with a hash table | it finds every field, but a site of 200 nodes records a billion events in three weeks (computed) |
+| only the index | it covers any history, but misses hosts, networks and counted values such as `destination.ip` |
+| **the index, and then a scan for the remaining time** | the reply says from which time each site's scan is complete |
+
+The answer has each value's newest event and no count. So the two sources and the sites merge by maximum, copies and marks need no pairing, and a busy value costs one posting.
+One probe reads all rules that group by one field.
+
+Two ports of one node, and a vessel with 2,000 events, had failed logins of 20.5 days with skewed hosts. 5% of the values occurred, and each run's values and newest times equalled the generator's.
+These are development builds, three runs each, on 32 cores with a load average of about 145, so the times mostly measure the host.
+
+| events in the fleet | 1,000 values | 10,000 values |
+| --- | --- | --- |
+| 102,000 | 0.6 to 1.0 s | 2.2 to 3.7 s |
+| 1,002,000 | 3.8 to 6.3 s | 12.8 to 14.4 s |
+
+At the larger size, a holder of 500,000 events took 1.9 s of CPU for a check, on average over both lists.

@@ -49,7 +49,7 @@ pub enum Command {
     Unblock(block::ListArguments),
     /// Print the alerts of a node or console
     Alerts(alerts::Arguments),
-    /// Print the events and scores of an address, user or domain
+    /// Print the events and scores of an address, user, host or domain, or check a list of them
     Entity(entity::Arguments),
     /// Export an incident
     #[command(subcommand)]

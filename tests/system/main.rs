@@ -14,6 +14,7 @@ mod documentation;
 mod durability;
 mod enrolment;
 mod entities;
+mod entity_values;
 mod harness;
 mod incident_export;
 mod join;

@@ -6,6 +6,7 @@ mod api;
 mod fleet_problems;
 mod follower;
 mod incident;
+mod indicator;
 mod mesh_view;
 mod message;
 mod original_line;
@@ -19,13 +20,18 @@ mod tests;
 
 pub use annotation_sync::run_annotation_sync;
 pub use api::{
-    ApiError, EntityEvent, EntityReport, FleetReport, FleetSite, MAX_WAIT_SECONDS, UserName,
+    ApiError, EntityEvent, EntityReport, FleetReport, FleetSite, LineStatus, LogLine,
+    MAX_WAIT_SECONDS, UserName, VALUES_PATH, ValueMatch, ValuesReport, ValuesRequest,
     build_page_router, build_router,
 };
 pub use fleet_problems::watch_fleet_problems;
 pub use follower::run_follower;
+pub use hmesh_verdict::alert::Timestamp;
 pub use incident::{
     AlertFlag, Incident, IncidentState, LEVELS, RelatedValues, SiteActivity, get_level_rank,
+};
+pub use indicator::{
+    Indicator, IndicatorError, IndicatorKind, refang_text, remove_quotes, trim_invisible,
 };
 pub use mesh_view::{EntityScore, MeshFuture, MeshView, MissingSite};
 pub use message::{Message, MessageKind, Report, ReportType};

@@ -58,6 +58,8 @@ pub enum Lookup {
     RepeatFacts(RepeatQuery),
     /// A request to the receiver's alert store, from a member of the site that receives no verdicts.
     Api(ApiRequest),
+    /// The newest event of each of many values.
+    Values(ValuesLookup),
 }
 
 /// An HTTP request that its sender has authorized.
@@ -131,6 +133,8 @@ pub enum LookupAnswer {
     RepeatFacts(Vec<Fact>),
     /// The reply.
     Api(ApiReply),
+    /// The events.
+    Values(SiteValues),
 }
 
 /// Where a [`CopyQuery`] looks.
@@ -335,4 +339,31 @@ pub struct SiteScan {
     pub copy_keys: BTreeSet<LineKey>,
     /// If the scan ran out of time, the event time from which it is complete.
     pub complete_since_ms: Option<i64>,
+}
+
+/// Selects the events whose host or any recorded field has one of some values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValuesLookup {
+    /// Distinct in their canonical form. A network matches the addresses in it.
+    pub values: Vec<String>,
+    /// The name of the asked site, which its site-local keys contain.
+    pub site_name: String,
+    /// The event times.
+    pub times: Range<i64>,
+}
+
+impl ValuesLookup {
+    /// A lookup with more values gets no answer.
+    pub const MAX_VALUES: usize = 20_000;
+}
+
+/// The events that a [`ValuesLookup`] selects in one site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SiteValues {
+    /// The index of each value that has an event, and the newest one that was found.
+    pub events: Vec<(u32, DescribedEvent)>,
+    /// If the logs took too long to read, the event time before which only the index was searched.
+    pub complete_since_ms: Option<i64>,
+    /// Whether the holder lacks some of the site's evidence, or has not indexed it.
+    pub is_partial: bool,
 }

@@ -8,22 +8,19 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use futures_util::future::try_join_all;
 use hmesh_api::LineKey;
-use hmesh_verdict::alert::AlertEvidence;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
+use super::line_fetcher::LineRequest;
 use super::{ApiError, ApiState, LineFetcher, MAX_LIMIT, compute_deadline, resolve_limit};
 use crate::store::alerts::ProofLocation;
 use crate::store::listings::{Cursor, find_cursor};
 use crate::store::{StoredAlert, alerts, findings, quarantine};
-use crate::{LineIntegrity, MeshView, OriginalLine};
 
-const MAX_KEYS_PER_REQUEST: usize = 64;
 /// Limits the wait of a client whose `after` this store has not reached. It has read another store, and
 /// learns that only from the reply's `store_id`.
 const FOREIGN_SEQUENCE_WAIT: Duration = Duration::from_secs(1);
@@ -220,34 +217,7 @@ pub async fn get_proof(
     Ok(state.mesh.export_proof(proof))
 }
 
-/// Returns the lines of `items`, which have one origin, or fewer if that becomes unreachable.
-async fn fetch_origin_lines(
-    fetcher: &LineFetcher,
-    mesh: &dyn MeshView,
-    items: Vec<&AlertEvidence>,
-) -> Result<Vec<Option<String>>, ApiError> {
-    let origin = (items[0].site.as_str(), items[0].node.as_str());
-    let build_key = |item: &AlertEvidence, line_fingerprint: Option<u32>| LineKey {
-        time_ms: item.time.0,
-        fingerprint: line_fingerprint.unwrap_or(item.fingerprint),
-    };
-    let keys = (items.iter()).map(|item| build_key(item, item.line_fingerprint));
-    let mut lines = fetcher.fetch_lines(mesh, origin, keys.collect()).await?;
-    // Release 0.2.0 stored a line under its event's fingerprint alone.
-    let missing: Vec<_> = (0..lines.len())
-        .filter(|index| lines[*index].is_none() && items[*index].line_fingerprint.is_some())
-        .collect();
-    let keys = missing.iter().map(|index| build_key(items[*index], None));
-    let older_lines = fetcher.fetch_lines(mesh, origin, keys.collect()).await?;
-    let answered_count = missing.get(older_lines.len()).copied();
-    for (index, line) in missing.into_iter().zip(older_lines) {
-        lines[index] = line;
-    }
-    lines.truncate(answered_count.unwrap_or(lines.len()));
-    Ok(lines)
-}
-
-/// Asks all origins concurrently, and returns one item per item of the alert's `evidence`.
+/// Returns one item per item of the alert's `evidence`.
 pub async fn fetch_lines(
     State(state): State<ApiState>,
     Extension(fetcher): Extension<Arc<LineFetcher>>,
@@ -255,43 +225,15 @@ pub async fn fetch_lines(
     id: AlertId,
 ) -> Result<Json<Value>, ApiError> {
     let stored = find_by_id(&state, collection, id, collection.find_item).await?;
-    let evidence = &stored.alert.evidence;
-    let mut indexes_by_origin = BTreeMap::<_, Vec<usize>>::new();
-    for (index, item) in evidence.iter().enumerate() {
-        indexes_by_origin
-            .entry((&item.site, &item.node))
-            .or_default()
-            .push(index);
-    }
-    let batches: Vec<&[usize]> = indexes_by_origin
-        .values()
-        .flat_map(|indexes| indexes.chunks(MAX_KEYS_PER_REQUEST))
-        .collect();
-    let answers = try_join_all(batches.iter().map(|indexes| {
-        let items = indexes.iter().map(|index| &evidence[*index]).collect();
-        fetch_origin_lines(&fetcher, &*state.mesh, items)
-    }))
-    .await?;
-    let mut lines = vec![json!({"status": "unreachable"}); evidence.len()];
-    for (indexes, answer) in batches.into_iter().zip(answers) {
-        for (index, line) in indexes.iter().zip(answer) {
-            lines[*index] = match line.as_deref().and_then(OriginalLine::decode) {
-                Some(OriginalLine {
-                    integrity,
-                    text,
-                    is_truncated,
-                }) => {
-                    let status = if integrity == LineIntegrity::Altered {
-                        "altered"
-                    } else {
-                        "found"
-                    };
-                    json!({"status": status, "line": text, "truncated": is_truncated, "verified": integrity == LineIntegrity::Intact})
-                }
-                None => json!({"status": "not_kept"}),
-            };
-        }
-    }
+    let requests = Vec::from_iter(stored.alert.evidence.iter().map(|item| LineRequest {
+        origin: (&item.site, &item.node),
+        key: LineKey {
+            time_ms: item.time.0,
+            fingerprint: item.fingerprint,
+        },
+        line_fingerprint: item.line_fingerprint,
+    }));
+    let lines = fetcher.fetch_lines(&*state.mesh, &requests).await?;
     Ok(Json(json!({"lines": lines})))
 }
 

@@ -2,20 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use futures_util::future::join_all;
 use hmesh_api::{
     DescribedEvent, EvidenceLookup, LineKey, Lookup, LookupAnswer, ScanLookup, SiteEvidence,
     SiteReport, SiteScan,
 };
-use hmesh_correlate::{Fact, Key, RuleSet, Source, find_surplus_events};
+use hmesh_correlate::{
+    Fact, Key, Observation, ObservedField, RuleSet, Source, Value, find_surplus_events, hash_name,
+};
+use hmesh_event::canonicalize_value;
 use hmesh_log::Stream;
-use hmesh_verdict::alert::Timestamp;
+use hmesh_verdict::alert::{Timestamp, VALUE_SEPARATOR};
 use serde::{Deserialize, Serialize};
 
+use super::line_fetcher::{LineFetcher, LineRequest, LogLine};
 use super::timeline::{Timeline, find_thinned_periods};
 use super::{ApiError, ApiState, check_length, resolve_limit};
 use crate::incident::{Entity, RelatedValues, clamp_time};
@@ -24,6 +29,7 @@ use crate::mesh_view::{
     select_rules,
 };
 use crate::store::read_clock;
+use crate::{Indicator, IndicatorKind};
 
 const DEFAULT_LIMIT: u32 = 100;
 /// The facts that one request reads, shared equally by the sites and keys.
@@ -33,6 +39,12 @@ const MAX_FIELD_COUNT: usize = 16;
 /// The body of `GET /v1/entity`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct EntityReport {
+    /// The fields and values that were searched for.
+    #[serde(default)]
+    pub entity: Entity,
+    /// With `typed`, what the value was recognised as.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kind: Option<IndicatorKind>,
     /// One page of events, the newest first.
     pub events: Vec<EntityEvent>,
     /// The `before` parameter of the next page, if there is one.
@@ -63,7 +75,7 @@ pub struct EntityReport {
 }
 
 /// One event of an [`EntityReport`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "`DescribedEvent` documents the fields")]
 pub struct EntityEvent {
     pub time: Timestamp,
@@ -72,6 +84,59 @@ pub struct EntityEvent {
     pub host: Option<String>,
     pub rules: BTreeSet<String>,
     pub fields: BTreeMap<String, String>,
+    /// With `lines`, the original line.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub original: Option<LogLine>,
+    #[serde(skip)]
+    fingerprint: u32,
+    #[serde(skip)]
+    line_fingerprint: u32,
+}
+
+impl EntityEvent {
+    pub(super) fn new(site: &str, event: DescribedEvent) -> Self {
+        Self {
+            time: clamp_time(event.key.time_ms),
+            fingerprint: event.key.fingerprint,
+            line_fingerprint: compute_line_fingerprint(&event),
+            node: event.node,
+            site: site.to_owned(),
+            host: event.host,
+            rules: event.rules,
+            fields: event.fields,
+            original: None,
+        }
+    }
+
+    fn build_line_request(&self) -> LineRequest<'_> {
+        LineRequest {
+            origin: (&self.site, &self.node),
+            key: LineKey {
+                time_ms: self.time.0,
+                fingerprint: self.fingerprint,
+            },
+            line_fingerprint: Some(self.line_fingerprint),
+        }
+    }
+}
+
+/// Returns the hash that tells the lines of events with one `event.id` apart. It matches no line if the
+/// entry has a field that `event` omits, and the line is then found by the event's fingerprint.
+fn compute_line_fingerprint(event: &DescribedEvent) -> u32 {
+    let fields = event.fields.iter().flat_map(|(name, values)| {
+        values.split(VALUE_SEPARATOR).map(|value| ObservedField {
+            tag: hash_name(name),
+            is_entity: false,
+            value: Value::new(&canonicalize_value("", value)),
+        })
+    });
+    let mut observation = Observation {
+        fingerprint: event.key.fingerprint,
+        fields: fields.collect(),
+        ..Observation::default()
+    };
+    observation.fields.sort_by_key(|field| field.tag);
+    observation.compute_line_fingerprint()
 }
 
 #[derive(Deserialize)]
@@ -81,6 +146,10 @@ pub(super) struct EntityParameters {
     since: Option<Timestamp>,
     until: Option<Timestamp>,
     scan: Option<bool>,
+    #[serde(default)]
+    typed: bool,
+    #[serde(default)]
+    lines: bool,
 }
 
 fn parse_entity(pairs: &[(String, String)]) -> Result<Entity, ApiError> {
@@ -94,6 +163,30 @@ fn parse_entity(pairs: &[(String, String)]) -> Result<Entity, ApiError> {
     }
     check_length("the entity", fields.len(), MAX_FIELD_COUNT, "fields")?;
     Ok(fields.into_iter().zip(values).collect())
+}
+
+/// Replaces the values of `entity`, which a person has typed, and returns the kind of the last.
+fn recognise_entity(entity: &mut Entity) -> Result<Option<IndicatorKind>, ApiError> {
+    let mut kind = None;
+    for (field, value) in entity {
+        // Another field may hold a whole URL.
+        let is_host = [".ip", ".network", "domain", "question.name", "host.name"]
+            .iter()
+            .any(|suffix| field.ends_with(suffix));
+        let indicator = match is_host || field == ScanLookup::ANY_FIELD {
+            true => Indicator::recognise_text(value),
+            false => Indicator::unwrap_text(value),
+        };
+        let indicator = indicator.map_err(ApiError::bad_request)?;
+        (*value, kind) = (indicator.value, Some(indicator.kind));
+    }
+    Ok(kind)
+}
+
+pub(super) fn resolve_times(since: Option<Timestamp>, until: Option<Timestamp>) -> Range<i64> {
+    let get_bound =
+        |time: Option<Timestamp>, default| clamp_time(time.map_or(default, |time| time.0)).0;
+    get_bound(since, 0)..get_bound(until, i64::MAX)
 }
 
 fn parse_cursor(text: &str) -> Result<LineKey, ApiError> {
@@ -110,15 +203,18 @@ fn parse_cursor(text: &str) -> Result<LineKey, ApiError> {
 
 pub(super) async fn get_entity(
     State(ApiState { mesh, .. }): State<ApiState>,
+    Extension(fetcher): Extension<Arc<LineFetcher>>,
     pairs: Result<Query<Vec<(String, String)>>, QueryRejection>,
     parameters: Result<Query<EntityParameters>, QueryRejection>,
 ) -> Result<Json<EntityReport>, ApiError> {
-    let (entity, Query(parameters)) = (parse_entity(&pairs?)?, parameters?);
+    let (mut entity, Query(parameters)) = (parse_entity(&pairs?)?, parameters?);
+    let kind = match parameters.typed {
+        true => recognise_entity(&mut entity)?,
+        false => None,
+    };
     let before = parameters.before.as_deref().map(parse_cursor).transpose()?;
     let limit = resolve_limit(parameters.limit, DEFAULT_LIMIT) as usize;
-    let get_bound =
-        |time: Option<Timestamp>, default| clamp_time(time.map_or(default, |time| time.0)).0;
-    let times = get_bound(parameters.since, 0)..get_bound(parameters.until, i64::MAX);
+    let times = resolve_times(parameters.since, parameters.until);
     let (rules, sites) = (mesh.get_rules(), mesh.get_fleet().await);
     let indexed_entities = list_indexed_entities(&rules, &entity);
     let answers = join_all(sites.iter().map(|report| {
@@ -140,6 +236,8 @@ pub(super) async fn get_entity(
     }))
     .await;
     let mut report = EntityReport {
+        entity: entity.clone(),
+        kind,
         searched_sites: sites.iter().map(|report| report.site.clone()).collect(),
         searched_rules: (indexed_entities
             .iter()
@@ -190,7 +288,6 @@ pub(super) async fn get_entity(
     let merge = move || {
         let mut merger = Merger {
             report,
-            entity,
             times,
             ..Merger::default()
         };
@@ -200,11 +297,17 @@ pub(super) async fn get_entity(
                 merger.add_evidence(&report.site, evidence);
             }
         }
-        Json(merger.finish(&rules, limit))
+        merger.finish(&rules, limit)
     };
-    tokio::task::spawn_blocking(merge)
-        .await
-        .map_err(ApiError::unavailable)
+    let mut report = (tokio::task::spawn_blocking(merge).await).map_err(ApiError::unavailable)?;
+    if parameters.lines {
+        let requests = Vec::from_iter(report.events.iter().map(EntityEvent::build_line_request));
+        let lines = fetcher.fetch_lines(&*mesh, &requests).await?;
+        for (event, line) in report.events.iter_mut().zip(lines) {
+            event.original = Some(line);
+        }
+    }
+    Ok(Json(report))
 }
 
 /// Returns the entities whose keys a lookup of `entity` reads: itself, or if its only field is
@@ -226,7 +329,6 @@ fn list_indexed_entities(rules: &RuleSet, entity: &Entity) -> BTreeSet<Entity> {
 #[derive(Default)]
 struct Merger {
     report: EntityReport,
-    entity: Entity,
     times: Range<i64>,
     /// The candidates for the page.
     events: BTreeMap<LineKey, EntityEvent>,
@@ -270,33 +372,17 @@ impl Merger {
         for event in evidence.events.iter().chain(&evidence.samples) {
             self.report
                 .related
-                .add_event(&self.entity, &event.host, &event.fields);
+                .add_event(&self.report.entity, &event.host, &event.fields);
         }
-        for DescribedEvent {
-            key,
-            node,
-            host,
-            rules,
-            mut fields,
-        } in evidence.events
-        {
+        for described in evidence.events {
+            let (key, rules) = (described.key, described.rules.clone());
+            let mut event = EntityEvent::new(site, described);
             // A network's events differ in their addresses.
-            fields.retain(|field, value| {
-                (self.entity.get(field)).is_none_or(|text| text.contains('/') && text != value)
+            event.fields.retain(|field, value| {
+                (self.report.entity.get(field))
+                    .is_none_or(|text| text.contains('/') && text != value)
             });
-            let first_copy = EntityEvent {
-                time: clamp_time(key.time_ms),
-                node,
-                site: site.to_owned(),
-                host,
-                rules: BTreeSet::new(),
-                fields,
-            };
-            self.events
-                .entry(key)
-                .or_insert(first_copy)
-                .rules
-                .extend(rules);
+            self.events.entry(key).or_insert(event).rules.extend(rules);
         }
         for fact in evidence.facts {
             let contribution = &fact.contribution;

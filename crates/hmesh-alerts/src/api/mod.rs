@@ -10,11 +10,13 @@ mod observations;
 mod page;
 mod timeline;
 mod triage;
+mod values;
 mod watchlist;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::DefaultBodyLimit;
 use axum::routing::{get, post, put};
 use axum::{Extension, Router};
 use tokio::time::Instant;
@@ -23,9 +25,11 @@ pub use self::entity::{EntityEvent, EntityReport};
 pub use self::error::ApiError;
 pub use self::fleet::{FleetReport, FleetSite};
 use self::line_fetcher::LineFetcher;
+pub use self::line_fetcher::{LineStatus, LogLine};
 pub use self::page::build_page_router;
 pub(crate) use self::triage::MAX_NOTE_CHARACTERS;
 pub use self::triage::UserName;
+pub use self::values::{VALUES_PATH, ValueMatch, ValuesReport, ValuesRequest};
 use crate::incident::{LEVELS, get_level_rank};
 use crate::mesh_view::MeshView;
 use crate::store::AlertStore;
@@ -41,7 +45,7 @@ struct ApiState {
 }
 
 /// Returns the routes for alerts, findings, incidents, the quarantine and the fleet. The caller adds
-/// authentication and a [`UserName`]; only methods other than GET change anything.
+/// authentication and a [`UserName`]; only methods other than GET change anything, except at [`VALUES_PATH`].
 pub fn build_router(store: AlertStore, mesh: Arc<dyn MeshView>) -> Router {
     let (mut router, fetcher) = (Router::new(), Arc::new(LineFetcher::default()));
     for collection in [&alerts::ALERTS, &alerts::FINDINGS] {
@@ -69,7 +73,17 @@ pub fn build_router(store: AlertStore, mesh: Arc<dyn MeshView>) -> Router {
         .route("/v1/incidents/{id}/mute", put(triage::set_mute))
         .route("/v1/incidents/close", post(triage::close_incidents))
         .route("/v1/mutes", get(triage::list_mutes))
-        .route("/v1/entity", get(entity::get_entity))
+        .route(
+            "/v1/entity",
+            get(entity::get_entity).layer(Extension(fetcher)),
+        )
+        .route(
+            VALUES_PATH,
+            post(values::check_values).layer((
+                Extension(values::CheckSlots::default()),
+                DefaultBodyLimit::max(values::MAX_BODY_BYTES),
+            )),
+        )
         .route(
             "/v1/watchlist",
             get(watchlist::get_watchlist).layer(Extension(watchlist::AnswerCache::default())),

@@ -37,7 +37,7 @@
  *   peak_score: number, threshold: number, source_count: number, condition_met: boolean,
  *   after_close?: boolean}} Score
  * @typedef {{time: string, node: string, site: string, host?: string, rules: string[],
- *   fields: Record<string, string>}} EntityEvent
+ *   fields: Record<string, string>, original?: LogLine}} EntityEvent
  * @typedef {{start: string, bucket_ms: number, event_counts: number[],
  *   thinned: boolean[]}} Timeline
  * @typedef {{site: string, since: string | null}} MissingSite
@@ -45,7 +45,7 @@
  *   scores: Score[], timeline: Timeline | null, missing_sites: MissingSite[], hosts: string[],
  *   sites: Record<string, number>, values: Record<string, string[]>,
  *   searched_rules: string[], searched_sites: string[], scanned: boolean,
- *   scanned_since: string | null}} EntityReport
+ *   scanned_since: string | null, entity: Record<string, string>, kind?: string}} EntityReport
  * @typedef {{entities: Score[], missing_sites: MissingSite[], has_more: boolean,
  *   searched_sites: string[]}} Watchlist
  * @typedef {{revision: number, incidents: Incident[], quarantined_count: number,

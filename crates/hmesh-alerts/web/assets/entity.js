@@ -1,6 +1,6 @@
 /** What the fleet knows of an entity, with or without an alert: its page, and the watchlist. */
 
-/** @import { EntityReport, Incident, MissingSite, Score, Timeline, Watchlist } from "./api.js" */
+/** @import { EntityReport, Incident, LogLine, MissingSite, Score, Timeline, Watchlist } from "./api.js" */
 import { describeError, fetchJson } from "./api.js";
 import {
   createBadge,
@@ -12,7 +12,14 @@ import {
   createTable,
   getInput,
 } from "./dom.js";
-import { formatCount, formatEntity, formatNumber, formatShortTime, formatTime } from "./format.js";
+import {
+  escapeInvisible,
+  formatCount,
+  formatEntity,
+  formatNumber,
+  formatShortTime,
+  formatTime,
+} from "./format.js";
 import { drawTimeline, getPlotWidth } from "./plot.js";
 import { buildRoute } from "./route.js";
 import { createStateBadge } from "./triage.js";
@@ -20,6 +27,13 @@ import { createStateBadge } from "./triage.js";
 export const ANY_FIELD = "*";
 const MAX_INCIDENT_ROWS = 20;
 const WATCHLIST_LIMITS = [50, 200, 1000];
+/** @type {Record<string, string>} */
+const KIND_NAMES = {
+  address: "an IP address",
+  network: "a network",
+  name: "a domain, host or user name",
+  text: "text",
+};
 
 /** @param {Record<string, string>} entity */
 export function buildEntityQuery(entity) {
@@ -31,13 +45,19 @@ export function buildEntityQuery(entity) {
   );
 }
 
-/** @param {Record<string, string>} entity */
-export function createEntityLink(entity, label = formatEntity(entity)) {
+/**
+ * @param {Record<string, string>} entity
+ * @param {string} label
+ * @param {string} [seenAt] When it had an event. A large site's logs are searched only near some time.
+ */
+export function createEntityLink(entity, label = formatEntity(entity), seenAt) {
+  const query = buildEntityQuery(entity);
+  if (seenAt) query.set("seen", seenAt);
   return createElement(
     "a",
     {
       class: "link",
-      href: `#entity?${buildEntityQuery(entity)}`,
+      href: `#entity?${query}`,
       title: Object.keys(entity).join(", "),
     },
     label,
@@ -59,12 +79,15 @@ function createQueryLink(label, view, query, changes) {
   return createElement("a", { class: "link", href: buildRoute(view, "", changed) }, label);
 }
 
-/** @param {string[][]} pairs Fields and values. */
-function createLinks(pairs) {
+/**
+ * @param {string[][]} pairs Fields and values.
+ * @param {string} [seenAt]
+ */
+function createLinks(pairs, seenAt) {
   return createElement(
     "span",
     { class: "row" },
-    ...pairs.map(([field, value]) => createEntityLink({ [field]: value })),
+    ...pairs.map(([field, value]) => createEntityLink({ [field]: value }, undefined, seenAt)),
   );
 }
 
@@ -72,23 +95,35 @@ function createLinks(pairs) {
  * Returns links to the `fields` of an event, other than its host and those of `entity`.
  * @param {Record<string, string> | undefined} fields
  * @param {Record<string, string>} entity
+ * @param {string} [seenAt]
  */
-export function createFieldLinks(fields, entity) {
+export function createFieldLinks(fields, entity, seenAt) {
   return createLinks(
     Object.entries(fields ?? {}).filter(([field]) => !(field in entity) && field !== "host.name"),
+    seenAt,
   );
+}
+
+/** @param {{host?: string | null, time: string}} event */
+export function createHostLink({ host, time }) {
+  return host ? createEntityLink({ "host.name": host }, undefined, time) : "–";
 }
 
 /**
  * @param {string[]} sites
  * @param {{hosts: string[], values: Record<string, string[]>}} related
+ * @param {string | undefined} seenAt
  * @param {Record<string, string>} others
  */
-function renderRelated(sites, { hosts, values }, others = {}) {
+function renderRelated(sites, { hosts, values }, seenAt, others = {}) {
   const links = Object.entries({ ...values, "host.name": hosts }).map(([field, list]) => [
     // A long list scrolls, and a tablet shows no scroll bar.
     list.length > 1 ? `${field} (${list.length})` : field,
-    list.length > 0 && createLinks(list.map((value) => [field, value])),
+    list.length > 0 &&
+      createLinks(
+        list.map((value) => [field, value]),
+        seenAt,
+      ),
   ]);
   return createProperties({ Sites: sites.join(", "), ...others, ...Object.fromEntries(links) });
 }
@@ -114,6 +149,7 @@ export function renderActivity(incident, timeline) {
         activity[site] ? `${site} (${formatNumber(activity[site].event_count)})` : site,
       ),
       incident,
+      incident.last_event_time,
       {
         "Detection rules": incident.detection_rules.join(", "),
         "Not listed": incident.unlisted_value_count
@@ -258,10 +294,28 @@ export async function loadWatchlist(query, serverSite) {
 }
 
 /**
- * @param {URLSearchParams} query
+ * Returns the report and its query. If the search has no event, and ended before it reached the time
+ * `seen` of the link, it searches up to that time instead.
+ * @param {URLSearchParams} routeQuery
+ */
+async function fetchEntity(routeQuery) {
+  const query = new URLSearchParams(routeQuery);
+  const seenMs = Date.parse(query.get("seen") ?? "");
+  query.delete("seen");
+  /** @type {EntityReport} */
+  let report = await fetchJson(`entity?${query}`);
+  if (!report.event_count && seenMs < Date.parse(report.scanned_since ?? "")) {
+    query.set("until", new Date(seenMs + 1000).toISOString());
+    report = await fetchJson(`entity?${query}`);
+  }
+  return { report, query };
+}
+
+/**
+ * @param {URLSearchParams} routeQuery
  * @param {string} serverSite
  */
-export async function loadEntity(query, serverSite) {
+export async function loadEntity(routeQuery, serverSite) {
   const form = createElement(
     "form",
     { class: "row" },
@@ -270,32 +324,34 @@ export async function loadEntity(query, serverSite) {
       list: "entity-fields",
       "aria-label": "Field",
       placeholder: "Any field",
-      value: query.get("field")?.replace(ANY_FIELD, "") ?? "",
+      value: routeQuery.get("field")?.replace(ANY_FIELD, "") ?? "",
     }),
     createElement("input", {
       id: "entity-value",
       class: "grow",
       "aria-label": "Value",
-      placeholder: "An address, network, user, host or domain",
-      value: query.get("value") ?? "",
+      placeholder: "An address, network, user, host, domain or URL",
+      value: routeQuery.get("value") ?? "",
       required: "",
     }),
     createElement("button", { class: "primary" }, "Look up"),
   );
   form.onsubmit = (event) => {
     event.preventDefault();
-    location.hash = `entity?${buildEntityQuery({ [getInput("entity-field").value.trim() || ANY_FIELD]: getInput("entity-value").value.trim() })}`;
+    const field = getInput("entity-field").value.trim() || ANY_FIELD;
+    location.hash = `entity?${buildEntityQuery({ [field]: getInput("entity-value").value.trim() })}&typed=true`;
   };
-  const values = query.getAll("value");
-  if (!values.length) return [form];
-  const entity = Object.fromEntries(
-    query.getAll("field").map((field, index) => [field, values[index]]),
-  );
-  /** @type {[EntityReport, Node | false]} */
-  const [report, incidents] = await Promise.all([
-    fetchJson(`entity?${query}`),
-    loadIncidents(entity),
-  ]);
+  if (!routeQuery.has("value")) return [form];
+  let report, query;
+  try {
+    ({ report, query } = await fetchEntity(routeQuery));
+  } catch (error) {
+    // The form stays, so that the value can be corrected.
+    if (!(error instanceof Error) || error.cause !== 400) throw error;
+    return [form, createElement("p", { class: "banner danger" }, describeError(error))];
+  }
+  const { entity } = report;
+  const incidents = await loadIncidents(entity);
   const sites = Object.entries(report.sites).map(
     ([site, count]) => `${site} (${formatNumber(count)})`,
   );
@@ -309,7 +365,7 @@ export async function loadEntity(query, serverSite) {
       [],
       renderSearchedEvents(report, query),
       ...renderTimeline(report.timeline, "entity-view"),
-      renderRelated(sites, report),
+      renderRelated(sites, report, report.events[0]?.time),
     ),
     incidents,
     report.scores.length > 0 && createCard("Scores", [], renderScores(report.scores)),
@@ -323,15 +379,19 @@ export async function loadEntity(query, serverSite) {
  * @param {URLSearchParams} query
  */
 function renderSearchedEvents(
-  { scanned, scanned_since: since, searched_rules: rules, event_count: eventCount },
+  { scanned, scanned_since: since, searched_rules: rules, event_count: eventCount, entity, kind },
   query,
 ) {
   const [fields, until] = [query.getAll("field"), query.get("until")];
   /** @type {(label: string, changes: Record<string, string | null>) => Node} */
   const createLink = (label, changes) =>
     createQueryLink(label, "entity", query, { before: null, ...changes });
+  const [label, domain] = (entity[ANY_FIELD] ?? "").split(".");
   const parts = [
+    !!kind && `Looked up as ${KIND_NAMES[kind]}. `,
     !!until && `Only events before ${formatTime(until)} UTC. `,
+    !!until && createLink("Search the newest events", { until: null }),
+    " ",
     scanned
       ? "The mesh records only the events that match a detection rule, with their host and the fields that a correlation reads. "
       : `These are the events that count for ${rules.join(", ")}. `,
@@ -343,6 +403,11 @@ function renderSearchedEvents(
       fields.length === 1 &&
       fields[0] !== ANY_FIELD &&
       createLink("Search every field", { field: ANY_FIELD }),
+    // Events name a host by its first label, which other hosts may share.
+    !eventCount &&
+      !!domain &&
+      kind === "name" &&
+      createLink(`Search for the host ${label}`, { field: "host.name" }),
   ];
   return createElement("p", { class: "muted" }, ...parts);
 }
@@ -404,19 +469,50 @@ async function loadIncidents(entity) {
  * @param {URLSearchParams} query
  */
 function renderEvents({ events, next }, query) {
-  const rows = events.map((event) =>
+  const columns = ["Time (UTC)", "Node", "Host", "Matched rules", "Fields"];
+  const rows = events.flatMap((event) => [
     createRow(
       formatTime(event.time),
       event.node,
-      event.host ? createEntityLink({ "host.name": event.host }) : "–",
+      createHostLink(event),
       event.rules.join(", "),
-      createFieldLinks(event.fields, {}),
+      createFieldLinks(event.fields, {}, event.time),
     ),
-  );
+    ...(event.original ? [renderLogLine(event.original, event.node, columns.length)] : []),
+  ]);
   return createCard(
     "Events",
-    [],
-    createTable(["Time (UTC)", "Node", "Host", "Matched rules", "Fields"], rows),
+    [
+      query.has("lines")
+        ? createQueryLink("Hide log lines", "entity", query, { lines: null })
+        : createQueryLink("Fetch log lines", "entity", query, { lines: "true" }),
+    ],
+    createTable(columns, rows),
     !!next && createQueryLink("Older events", "entity", query, { before: next }),
+  );
+}
+
+/**
+ * @param {LogLine} logLine
+ * @param {string} node
+ * @param {number} columnCount
+ */
+export function renderLogLine({ status, line, truncated, verified }, node, columnCount) {
+  const notice = {
+    found: !!truncated && createBadge("neutral", `${node} kept only the start of this line`),
+    altered: createBadge("danger", `This line has been altered on ${node}`),
+    not_kept: createBadge("neutral", `${node} no longer holds this line`),
+    unreachable: createBadge("warning", `${node} is unreachable`),
+  }[status];
+  return createElement(
+    "tr",
+    { class: "log-line" },
+    createElement(
+      "td",
+      { colspan: columnCount },
+      !!line && createElement("code", {}, escapeInvisible(line)),
+      notice,
+      status === "found" && !verified && createBadge("warning", "Not checked for alterations"),
+    ),
   );
 }

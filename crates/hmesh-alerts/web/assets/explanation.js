@@ -9,15 +9,8 @@ import {
   createRow,
   createTable,
 } from "./dom.js";
-import { createEntityLink, createFieldLinks } from "./entity.js";
-import {
-  escapeInvisible,
-  formatCount,
-  formatDuration,
-  formatNumber,
-  formatTime,
-  formatValue,
-} from "./format.js";
+import { createFieldLinks, createHostLink, renderLogLine } from "./entity.js";
+import { formatCount, formatDuration, formatNumber, formatTime, formatValue } from "./format.js";
 import { computeDecayedWeight, drawPlot, getCaps, getSeriesClass, listMatches } from "./plot.js";
 
 /** Far above the mesh's detection latency plus a log shipper's usual batching. */
@@ -97,31 +90,6 @@ function renderArrival(lateBySeconds) {
 }
 
 /**
- * @param {LogLine} logLine
- * @param {string} node
- * @param {number} columnCount
- */
-function renderLogLine({ status, line, truncated, verified }, node, columnCount) {
-  const notice = {
-    found: !!truncated && createBadge("neutral", `${node} kept only the start of this line`),
-    altered: createBadge("danger", `This line has been altered on ${node}`),
-    not_kept: createBadge("neutral", `${node} no longer holds this line`),
-    unreachable: createBadge("warning", `${node} is unreachable`),
-  }[status];
-  return createElement(
-    "tr",
-    { class: "log-line" },
-    createElement(
-      "td",
-      { colspan: columnCount },
-      !!line && createElement("code", {}, escapeInvisible(line)),
-      notice,
-      status === "found" && !verified && createBadge("warning", "Not checked for alterations"),
-    ),
-  );
-}
-
-/**
  * @param {Alert} alert
  * @param {LogLine[]} logLines Empty until they are fetched.
  * @param {Node | false} fetchButton
@@ -137,7 +105,7 @@ export function renderEvidence(alert, logLines, fetchButton) {
         { class: `source ${getSeriesClass(alert, item.node)}` },
         [item.node, ...(item.copied_by ?? [])].join(", "),
       ),
-    Host: (item) => (item.host ? createEntityLink({ "host.name": item.host }) : "–"),
+    Host: createHostLink,
     "Matched rule": (item) =>
       listRules(item)
         .map((rule) => titles.get(rule) ?? rule)
@@ -171,7 +139,7 @@ export function renderEvidence(alert, logLines, fetchButton) {
       formatValue([...new Set(listMatches(item).map(({ value }) => value))].join(", "));
   }
   if (alert.evidence.some((item) => createFieldLinks(item.fields, alert.entity).hasChildNodes())) {
-    columns.Fields = (item) => createFieldLinks(item.fields, alert.entity);
+    columns.Fields = (item) => createFieldLinks(item.fields, alert.entity, item.time);
   }
   if (alert.evidence.some((item) => !item.verified)) {
     columns.Proof = (item) => (item.verified ? "Verified" : createBadge("danger", "Revoked"));

@@ -17,6 +17,7 @@ mod insert;
 mod layout;
 mod lifecycle;
 mod lookback;
+mod newest_entry;
 mod partial;
 mod reader;
 mod record;

@@ -333,7 +333,7 @@ pub async fn authorize_request(
 ) -> Result<Response, ApiError> {
     let permission = match (request.method().is_safe(), request.uri().path()) {
         (true, path) if FIREWALL_PATHS.contains(&path) => Permission::ReadBlocks,
-        (true, _) => Permission::Read,
+        (true, _) | (false, hmesh_alerts::VALUES_PATH) => Permission::Read,
         (false, path) if path.starts_with("/v1/incidents/") => Permission::Annotate,
         (false, COMMANDS_PATH) => Permission::Block,
         (false, _) => Permission::Admin,

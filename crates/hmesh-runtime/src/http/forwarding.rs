@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 use crate::driver::{FAILOVER_TIMEOUT, MeshHandle, RETRY_INTERVAL};
 
 /// These read no alert store. Their lookups wait for this node's last events, wherever they are answered.
-const LOCAL_PATHS: [&str; 2] = ["/v1/entity", "/v1/observations"];
+const LOCAL_PATHS: [&str; 3] = ["/v1/entity", hmesh_alerts::VALUES_PATH, "/v1/observations"];
 const MAX_WAIT_SLICE: Duration = Duration::from_secs(10);
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_REPLY_BYTES: usize = 128 << 20;

@@ -12,10 +12,12 @@ mod copies;
 mod evidence;
 mod facts;
 mod fleet_top_keys;
+mod log_reader;
 mod observations;
 mod route;
 mod scan;
 mod top_keys;
+mod values;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,6 +37,8 @@ use self::route::{find_holder_link, find_link_toward_origin};
 use self::scan::SCAN_TIMEOUT_MS;
 pub use self::scan::ScanJob;
 use self::top_keys::TopKeysJob;
+use self::values::VALUES_TIMEOUT_MS;
+pub use self::values::ValuesJob;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
@@ -78,6 +82,7 @@ enum LookupJob {
     Facts(Box<FactsJob>),
     Observations(ObservationsJob),
     Scan(Box<ScanJob>),
+    Values(Box<ValuesJob>),
 }
 
 impl LookupJob {
@@ -85,7 +90,7 @@ impl LookupJob {
         match self {
             Self::Evidence(job) => job.returns_facts(),
             Self::TopKeys(_) | Self::Facts(_) => true,
-            Self::Observations(_) | Self::Scan(_) => false,
+            Self::Observations(_) | Self::Scan(_) | Self::Values(_) => false,
         }
     }
 }
@@ -146,6 +151,7 @@ impl Lookups {
         }
         let has_room = self.has_room_for(&lookup);
         let is_for_lines = matches!(lookup, Lookup::Lines { .. });
+        let is_for_values = matches!(lookup, Lookup::Values(_));
         let is_local = replicas.get_replica(&site).is_some()
             && node.is_none_or(|node| node == context.identity.node);
         let next_hop = match &mut lookup {
@@ -160,10 +166,15 @@ impl Lookups {
             true => context.clock_ms + LINES_TIMEOUT_MS,
             false if is_for_api => context.clock_ms + API_TIMEOUT_MS,
             false if matches!(lookup, Lookup::Scan(_)) => context.clock_ms + SCAN_TIMEOUT_MS,
+            // A request over a link to another site fails sooner if that goes silent.
+            false if is_for_values && (is_local || holder.is_some()) => {
+                context.clock_ms + VALUES_TIMEOUT_MS
+            }
             false => context.clock_ms + REQUEST_TIMEOUT_MS,
         };
         let max_deadline_ms = match is_for_lines && !context.is_own_site(site) {
             true => context.clock_ms + context.links.scale_delay(REMOTE_LINES_TIMEOUT_MS),
+            false if is_for_values => context.clock_ms + VALUES_TIMEOUT_MS,
             false => deadline_ms,
         };
         self.pending.insert(
@@ -266,6 +277,10 @@ impl Lookups {
             Lookup::Scan(lookup) => {
                 LookupJob::Scan(Box::new(ScanJob::new(context, site, lookup, is_partial)))
             }
+            Lookup::Values(lookup) => match ValuesJob::new(context, site, lookup, is_partial) {
+                Some(job) => LookupJob::Values(Box::new(job)),
+                None => return self.finish_request(context, request, None),
+            },
             Lookup::Changes {
                 mut key_hashes,
                 age_ms,
@@ -340,6 +355,7 @@ impl Lookups {
                 LookupJob::Evidence(job) => job.run_slice(context, replicas, site),
                 LookupJob::Observations(job) => job.run_slice(context, replicas, site),
                 LookupJob::Scan(job) => job.run_slice(context, replicas, site),
+                LookupJob::Values(job) => job.run_slice(context, replicas, site),
                 LookupJob::Facts(job) => job.run_slice(context, replicas, site),
                 LookupJob::TopKeys(job) => job.run_slice(context, replicas, ring, site),
             };

@@ -128,6 +128,7 @@ pub fn find_holder(
     let oldest_ms = match lookup {
         Lookup::Evidence(lookup) => lookup.times.start,
         Lookup::Scan(lookup) => lookup.times.start,
+        Lookup::Values(lookup) => lookup.times.start,
         Lookup::Observations { since_ms, .. } => *since_ms,
         Lookup::Score(key, at_ms) => {
             at_ms.saturating_sub(context.rules.get_rule(key.rule)?.horizon_ms())

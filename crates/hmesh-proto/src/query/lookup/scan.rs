@@ -1,7 +1,7 @@
 //! Finds events by their host or by any recorded value, by reading a site's logs.
 //!
 //! An index of every value would cost each holder more than detection does. So a scan reads the logs
-//! in rounds, each twice as far back in event time, and after the last one that fits reports how far it has come.
+//! for as long as a person waits, and reports how far it has come.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,23 +10,23 @@ use hmesh_api::{LineKey, LookupAnswer, ScanLookup, SiteScan};
 use hmesh_correlate::{Contribution, Fact, Observation, RuleSet, Value, find_surplus_events};
 use hmesh_event::{CanonicalValue, canonicalize_host, canonicalize_value};
 use hmesh_identity::SiteId;
-use hmesh_log::decode_observation;
 use hmesh_verdict::alert::{VALUE_SEPARATOR, join_field_values};
 use ipnet::IpNet;
 
 use super::REQUEST_TIMEOUT_MS;
 use super::evidence::{MAX_EVENTS, MAX_PART_BYTES, describe_observation};
+use super::log_reader::{LogReader, ReadBudget};
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
-use crate::log::{Coverage, Position, Stream};
+use crate::log::{Position, Stream};
 
 const HOST_FIELD: &str = "host.name";
-const CHUNKS_PER_SLICE: usize = 8;
-/// No round starts after this time.
-const TARGET_SCAN_MS: i64 = REQUEST_TIMEOUT_MS / 3;
-/// A round may have to read several whole segments.
 pub const SCAN_TIMEOUT_MS: i64 = 24_000;
-const FIRST_ROUND_MS: i64 = 60_000;
+const READ_BUDGET: ReadBudget = ReadBudget {
+    target_ms: REQUEST_TIMEOUT_MS / 3,
+    max_ms: SCAN_TIMEOUT_MS - REQUEST_TIMEOUT_MS,
+    growth_divisor: 1,
+};
 const MAX_CONDITIONS: usize = 16;
 /// The newest events that are counted.
 const MAX_ENTRIES: usize = 16_384;
@@ -95,17 +95,14 @@ impl Condition {
 }
 
 pub struct ScanJob {
+    reader: LogReader,
+    matches: ScanMatches,
+}
+
+/// The events that a scan has found so far.
+struct ScanMatches {
     lookup: ScanLookup,
     conditions: Vec<Condition>,
-    started_ms: i64,
-    /// The entries of the present round, and those of later rounds.
-    unread: [Coverage; 2],
-    /// The present round reads the events from this time.
-    round_start_ms: i64,
-    /// The end of the first round.
-    end_ms: i64,
-    /// All events from this time have been read.
-    complete_since_ms: i64,
     entries: BTreeMap<LineKey, Position>,
     /// See [`SiteScan::copy_keys`].
     copy_keys: BTreeSet<LineKey>,
@@ -119,29 +116,22 @@ pub struct ScanJob {
 
 impl ScanJob {
     pub fn new(context: &Context, site: SiteId, mut lookup: ScanLookup, is_partial: bool) -> Self {
-        let mut unread = (context.logs).select_held(site, |log| log.stream.is_evidence());
-        unread.subtract(&context.logs.revoked);
-        unread.subtract(&context.logs.storage.select_older(lookup.times.start));
-        unread.subtract(&context.logs.storage.select_newer(lookup.times.end));
         lookup.max_events = lookup.max_events.min(MAX_EVENTS);
         let conditions = lookup.conditions.iter().take(MAX_CONDITIONS);
-        let end_ms = lookup.times.end.min(context.unix_ms);
         Self {
-            conditions: conditions
-                .map(|(field, text)| Condition::new(field, text))
-                .collect(),
-            started_ms: context.clock_ms,
-            unread: [Coverage::default(), unread],
-            round_start_ms: end_ms,
-            end_ms,
-            complete_since_ms: end_ms,
-            entries: BTreeMap::new(),
-            copy_keys: BTreeSet::new(),
-            facts: BTreeSet::new(),
-            page: BTreeMap::new(),
-            samples: BTreeMap::new(),
-            is_partial,
-            lookup,
+            reader: LogReader::new(context, site, lookup.times.clone(), READ_BUDGET),
+            matches: ScanMatches {
+                conditions: conditions
+                    .map(|(field, text)| Condition::new(field, text))
+                    .collect(),
+                entries: BTreeMap::new(),
+                copy_keys: BTreeSet::new(),
+                facts: BTreeSet::new(),
+                page: BTreeMap::new(),
+                samples: BTreeMap::new(),
+                is_partial,
+                lookup,
+            },
         }
     }
 
@@ -152,77 +142,23 @@ impl ScanJob {
         replicas: &Replicas,
         site: SiteId,
     ) -> Option<LookupAnswer> {
-        if self.unread[0].is_empty() {
-            self.start_round(context);
-        }
-        for _ in 0..CHUNKS_PER_SLICE {
-            let Some((chunk, offsets)) = self.unread[0].pop_chunk() else {
-                break;
-            };
-            for (position, entry) in context.logs.read_entries(chunk, offsets) {
-                if let Some(observation) = decode_observation(&entry)
-                    && observation.get_alert_link().is_none()
-                {
-                    self.add_observation(&context.rules, position, observation);
-                }
-            }
-        }
-        let is_complete = self.unread.iter().all(Coverage::is_empty);
-        let is_round_complete = self.unread[0].is_empty();
-        let max_duration_ms = match is_round_complete {
-            true => TARGET_SCAN_MS,
-            false => SCAN_TIMEOUT_MS - REQUEST_TIMEOUT_MS,
-        };
-        if !is_complete && context.clock_ms - self.started_ms < max_duration_ms {
-            return None;
-        }
-        if is_round_complete && !is_complete {
-            self.complete_since_ms = self.find_unread_end_ms(context);
-        }
-        self.is_partial |= !is_complete
+        let (rules, matches) = (context.rules.clone(), &mut self.matches);
+        let visit = |position, observation| matches.add_observation(&rules, position, observation);
+        self.reader.read_slice(context, visit).then_some(())?;
+        let complete_since_ms = self.reader.get_complete_since_ms();
+        matches.is_partial |= complete_since_ms.is_some()
             || !replicas.is_indexed(site)
             || !context.membership.is_ready()
-            || !context.logs.has_history_from(self.lookup.times.start);
-        Some(LookupAnswer::Scan(self.build_answer(context, is_complete)))
+            || !context.logs.has_history_from(matches.lookup.times.start);
+        Some(LookupAnswer::Scan(
+            matches.build_answer(context, complete_since_ms),
+        ))
     }
+}
 
-    /// Returns a time after all unread events, and so near the newest that the first round of a scan
-    /// until that time reads it.
-    fn find_unread_end_ms(&self, context: &Context) -> i64 {
-        let mut times_ms = self.lookup.times.start.max(0)..self.round_start_ms;
-        while times_ms.end.saturating_sub(times_ms.start) > FIRST_ROUND_MS {
-            let middle_ms = times_ms.start.midpoint(times_ms.end);
-            let mut newer = self.unread[1].clone();
-            newer.subtract(&context.logs.storage.select_older(middle_ms));
-            match newer.is_empty() {
-                true => times_ms.end = middle_ms,
-                false => times_ms.start = middle_ms,
-            }
-        }
-        times_ms.end
-    }
-
-    fn start_round(&mut self, context: &Context) {
-        self.complete_since_ms = self.round_start_ms;
-        let duration_ms = (self
-            .end_ms
-            .saturating_sub(self.round_start_ms)
-            .saturating_mul(2))
-        .max(FIRST_ROUND_MS);
-        self.round_start_ms = self.end_ms.saturating_sub(duration_ms);
-        let mut round = std::mem::take(&mut self.unread[1]);
-        if duration_ms < i64::MAX {
-            self.unread[1] =
-                round.select_common(&context.logs.storage.select_older(self.round_start_ms));
-            round.subtract(&self.unread[1]);
-        }
-        self.unread[0] = round;
-    }
-
+impl ScanMatches {
     fn add_observation(&mut self, rules: &RuleSet, position: Position, observation: Observation) {
-        if !self.lookup.times.contains(&observation.time_ms)
-            || !(self.conditions.iter()).all(|condition| condition.is_met(rules, &observation))
-        {
+        if !(self.conditions.iter()).all(|condition| condition.is_met(rules, &observation)) {
             return;
         }
         let key = LineKey {
@@ -279,7 +215,7 @@ impl ScanJob {
         }
     }
 
-    fn build_answer(&mut self, context: &mut Context, is_complete: bool) -> SiteScan {
+    fn build_answer(&mut self, context: &mut Context, complete_since_ms: Option<i64>) -> SiteScan {
         let mut described_bytes = 0;
         let mut describe = |key, position, mut observation: Observation| {
             described_bytes += observation.get_size_bytes();
@@ -292,7 +228,7 @@ impl ScanJob {
         let mut scan = SiteScan {
             copy_keys: std::mem::take(&mut self.copy_keys),
             entries: std::mem::take(&mut self.entries).into_iter().collect(),
-            complete_since_ms: (!is_complete).then_some(self.complete_since_ms),
+            complete_since_ms,
             ..SiteScan::default()
         };
         // The requester pairs the facts of all sites, and may keep the other side of a pair.
