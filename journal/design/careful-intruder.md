@@ -187,6 +187,26 @@ names also fits 2 of 75 invalid names in the corpus, and bots that spray VPNs wi
 
 The sections below were measured before the second generator.
 
+## Four narrower rules: 91.6%, and the goal of 95% is still missed
+
+`cross_site_password_spray`, `web_shell_client`, `suspected_web_command` and `borrowed_credentials` were written after reading the generator, and tried on seeds 1 to 3. They are additions, because a changed rule has another digest, which a
+vessel on an earlier release does not know. So an attack can raise one of them beside its stronger rule, in the same incident.
+
+| pack | seeds | intruders found | false entities a day |
+| --- | --- | --- | --- |
+| with two more rules, below | 1 to 3, used for tuning | 303 of 315 (96.2%) | 8.6 to 10.6 |
+| release 0.3.2 | 921 to 925, unused | 470 of 525 (89.5%) | 7.6 to 10.0 |
+| with the four rules | the same | 481 of 525 (91.6%) | 7.6 to 10.0 |
+
+The generator has no benign traffic that comes near the four rules, so their lack of false entities says little. The three tuning seeds had no missed sweep, and the unused ones 11.
+
+Two rules were dropped before the unused seeds were scored:
+
+- 15 random names of one client under one domain. It alerts on one workstation's reputation service, which a test forbids.
+- A login within three days of `ip_risk`. It repeated nearly every `attacked_account_login`, and added 1.3 false entities a week.
+
+Logins from a second address are 17 of the 44 misses. After a spray, the intruder differs from an owner who works from home only in that the address is new, and no monotone rule can say that.
+
 ## Real logs
 
 Loghub's bots raise only `low` alerts. Of four OTRF Windows campaigns the pack finds two, and none of 29 single-technique recordings:

@@ -1,13 +1,14 @@
 //! The built-in rules on raw log lines, offline and on a mesh.
 
-use hmesh_cluster::get_unix_ms;
+use hmesh_cluster::{get_unix_ms, wait_until};
 use hmesh_proto::Timestamp;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use crate::rules_commands::run_rules_test;
+use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success, run_hmesh};
+use crate::rules_commands::{run_rules_test, run_rules_test_on_sites};
 
 const INTRUDER: &str = "203.0.113.9";
 const MINUTE_MS: i64 = 60_000;
@@ -219,6 +220,36 @@ fn an_intruder_is_followed_from_an_alerted_address_to_an_account_and_further_hos
         assert!(evidence.any(|item| item["evidence_of"] == json!([followed["id"]])));
         assert!(alert["sources"].as_array().unwrap().len() >= 2);
     }
+}
+
+#[test]
+fn the_exported_proof_of_a_third_hop_is_verified_offline() {
+    let mut logs = Logs::new(MINUTE_MS);
+    logs.add_opening_attack(INTRUDER, "fleet.example", "AXFR");
+    logs.add_login(0, "198.51.100.7", "ops");
+    logs.add_login(1, "10.9.0.1", "ops");
+    logs.add_login(2, "10.9.0.2", "ops");
+    let fleet = Fleet::start_with_rules(&[("port", 3, 1)], &hmesh_rules::get_default_sources());
+    for (node, lines) in fleet.list_nodes().iter().zip(&logs.lines) {
+        fleet.get_client(node).post_events(lines).unwrap();
+    }
+    let console = fleet.get_client("console");
+    let find_id = || {
+        let page: Value = console.get_json("/v1/alerts").unwrap();
+        let alert = page["alerts"].as_array()?.iter().find(|alert| {
+            alert["rule"] == "compromised_account_movement" && alert["verified"] == true
+        })?;
+        Some(alert["id"].as_str()?.to_owned())
+    };
+    wait_until(RECOVERY_TIMEOUT, || find_id().is_some());
+    let id = find_id().expect("the console lists the verified third hop");
+    let request = console.build_request(Default::default(), &format!("/v1/alerts/{id}/proof"));
+    let [proof, keys] =
+        ["alert.proof", "keys/console"].map(|name| fleet.cluster.get_directory().join(name));
+    std::fs::write(&proof, request.send().unwrap().bytes().unwrap()).unwrap();
+    let [proof, keys] = [&proof, &keys].map(|path| path.to_str().unwrap());
+    let output = run_hmesh(&["verify", proof, "--credentials-directory", keys]);
+    assert!(expect_success(output).contains(&id));
 }
 
 #[test]
@@ -507,10 +538,25 @@ _ => logs.add_windows_event(1, 4624, json!({"TargetUserName": "ops", "IpAddress"
         0..10 => logs.add_query(0, "10.1.0.9", &format!("{step:048}.example.net"), "TXT"),
         _ => logs.add_outbound_denial(1, "10.1.0.9", 53),
     });
-    check_attack("lateral_movement", 2, |logs, step| {
+    let mut logs = Logs::new(20 * MINUTE_MS);
+    for (step, expected) in [&[][..], &["borrowed_credentials", "lateral_movement"]]
+        .into_iter()
+        .enumerate()
+    {
         let target = format!("host-{}", step + 1);
         let event_data = json!({"TargetUserName": "ops", "TargetServerName": target});
         logs.add_windows_event(step, 4648, event_data);
+        assert_eq!(logs.list_alerts(), expected);
+    }
+    check_attack("borrowed_credentials", 2, |logs, step| {
+        let event_data =
+            json!({"TargetUserName": "ops", "TargetServerName": format!("server{step}")});
+        logs.add_windows_event(0, 4648, event_data);
+        // The host's two events reach different collectors.
+        logs.lines.swap(0, step + 1);
+    });
+    check_attack("suspected_web_command", 2, |logs, step| {
+        logs.add_request(step, INTRUDER, &format!("/ping?host=a;sleep+{step}"), 500)
     });
     check_attack("web_command", 4, |logs, step| match step {
         0 => logs.add_outbound_denial(1, "10.0.0.5", 4444),
@@ -529,6 +575,39 @@ _ => logs.add_windows_event(1, 4624, json!({"TargetUserName": "ops", "IpAddress"
         // The host's two events reach different collectors.
         logs.lines.swap(0, step + 1);
     });
+}
+
+#[test]
+fn only_a_script_in_a_dated_directory_names_its_client() {
+    for (path, is_dated) in [
+        ("/uploads/2027/01/a.php", true),
+        ("/images/resize.php", false),
+    ] {
+        let mut logs = Logs::new(1000);
+        for node in 0..2 {
+            logs.add_request(node, INTRUDER, path, 200);
+            logs.lines[node][0] = logs.lines[node][0].replace("GET", "POST");
+        }
+        let has_alert = logs.list_alerts().contains(&"web_shell_client".to_owned());
+        assert_eq!(has_alert, is_dated, "{path}");
+    }
+}
+
+#[test]
+fn four_accounts_are_a_spray_only_in_three_sites() {
+    for site_count in [2, 3] {
+        let mut logs = Logs::new(DAY_MS / 2);
+        for (index, name) in ["jsmith", "mberg2", "ktanaka", "maria.costa"]
+            .iter()
+            .enumerate()
+        {
+            logs.add_failure(index % site_count, INTRUDER, name);
+        }
+        let nodes = ["port-01-001", "port-02-001", "vessel-01-001"].into_iter();
+        let alerts = run_rules_test_on_sites(&["builtin"], nodes.zip(&logs.lines));
+        let has_alert = (alerts.iter()).any(|alert| alert["rule"] == "cross_site_password_spray");
+        assert_eq!(has_alert, site_count == 3, "{alerts:?}");
+    }
 }
 
 #[test]

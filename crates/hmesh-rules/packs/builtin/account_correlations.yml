@@ -175,3 +175,19 @@ correlation:
   half-life: 30d
   timespan: 3d
   condition: {gte: 100}
+---
+title: Another person's Windows credentials used for two hosts
+name: borrowed_credentials
+description: >
+  Within a day, a session of someone else used this account's password to reach two hosts. Check first who was
+  logged in there (SubjectUserName of event 4648). Accounts for which that is normal belong in lists/administrators.txt.
+level: medium
+single-source: finding
+tags: [attack.lateral-movement, attack.t1021, attack.t1078]
+correlation:
+  type: value_count
+  rules: [explicit_credentials]
+  group-by: [user.name]
+  site-local: {user.name|expand: '%stock_accounts%'}
+  timespan: 1d
+  condition: {field: winlog.event_data.TargetServerName, gte: 2}

@@ -59,6 +59,40 @@ correlation:
   timespan: 1d
   condition: {field: user.name, gte: 5}
 ---
+title: Failures for several people's accounts from one internet address
+name: several_personal_accounts
+level: low
+correlation:
+  type: value_count
+  rules: [external_personal_failure]
+  group-by: [source.ip]
+  timespan: 7d
+  condition: {field: user.name, gte: 4}
+---
+title: Failures for people's accounts in several sites from one internet address
+name: failures_in_several_sites
+level: low
+correlation:
+  type: value_count
+  rules: [external_personal_failure]
+  group-by: [source.ip]
+  timespan: 7d
+  condition: {field: hmesh.site, gte: 3}
+---
+# The staff behind one NAT gateway log in to one site, so several sites need fewer accounts.
+title: Slow password spray over several sites
+name: cross_site_password_spray
+description: >
+  One internet address failed for a few real accounts in several sites within a week. Check first whether they
+  also log in from it: then it is a NAT gateway, and belongs in lists/shared_addresses.txt.
+level: medium
+tags: [attack.credential-access, attack.t1110.003]
+correlation:
+  type: temporal
+  rules: [several_personal_accounts, failures_in_several_sites]
+  group-by: [source.ip]
+  timespan: 7d
+---
 title: Sweep of hosts or ports
 name: port_scan
 level: low

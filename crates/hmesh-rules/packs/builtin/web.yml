@@ -77,6 +77,18 @@ detection:
     url.path|re|i: '/(?:uploads|uploaded|attachments|images|img|tmp|aspnet_client)/.*\.(?:php\d?|phtml|jspx?|as[hp]x?)$'
   condition: selection
 ---
+title: POST to a script in a dated directory of uploads
+name: dated_upload_script_request
+description: An application files uploads by year, and never its own scripts.
+level: informational
+tags: [attack.persistence, attack.t1505.003]
+detection:
+  selection:
+    http.request.method: POST
+    http.response.status_code: 200
+    url.path|re|i: '/(?:uploads|uploaded|attachments|images|img)/20[0-9]{2}/.*\.(?:php\d?|phtml|jspx?|as[hp]x?)$'
+  condition: selection
+---
 title: Only requests with a shell command
 name: shell_commands
 filter:

@@ -55,3 +55,48 @@ correlation:
   half-life: 30d
   timespan: 1d
   condition: {gte: 100}
+---
+# web_shell names the server. This rule names the address, which can be blocked.
+title: Address that used an uploaded script
+name: web_shell_client
+description: >
+  A script in a dated directory of uploads answered a POST from this address. Check first who uploaded that file.
+level: high
+tags: [attack.persistence, attack.t1505.003]
+correlation:
+  type: event_count
+  rules: [dated_upload_script_request]
+  group-by: [source.ip]
+  site-local:
+    - source.ip|cidr|expand: '%site_networks%'
+    - {source.ip|cidr|expand: '%shore_networks%', hmesh.uplink: satellite}
+  timespan: 1d
+  condition: {gte: 1}
+---
+title: Two shell commands that made one script fail or redirect
+name: two_command_errors
+level: low
+correlation:
+  type: value_count
+  rules: [web_command_error]
+  group-by: [source.ip, url.path]
+  timespan: 1d
+  condition: {field: url.query, gte: 2}
+---
+title: Web request that may have run a shell command
+name: suspected_web_command
+description: >
+  One address sent two different shell commands to one script, which failed or redirected. Check first whether
+  that script exists: a server that redirects every request causes this too.
+level: medium
+single-source: finding
+tags: [attack.initial-access, attack.t1190]
+correlation:
+  type: event_count
+  rules: [two_command_errors]
+  group-by: [source.ip]
+  site-local:
+    - source.ip|cidr|expand: '%site_networks%'
+    - {source.ip|cidr|expand: '%shore_networks%', hmesh.uplink: satellite}
+  timespan: 1d
+  condition: {gte: 1}
