@@ -45,4 +45,14 @@ A sampled proof is never completed on a node, and blocks nothing. Otherwise a de
 ## Measurements
 
 `tests/operations/responding`, development build, on a host with a load of 150 on 32 cores: with the uplink cut, the e-mail arrived within 1.3 s of the first event, and nftables dropped
-the attacker's pings within 2.3 s. That includes the firewall's poll interval of 1 s, and the ping's timeout of 0.5 s. The cost of thousands of blocks on a satellite link was not measured.
+the attacker's pings within 2.3 s. A second run took 1.6 and 2.3 s. That includes the firewall's poll interval of 1 s, and the ping's timeout of 0.5 s.
+
+On that host, with a port, a vessel and an emulated link of 512 kbit/s and 700 ms, in one run. The bytes are both directions with all headers, less the idle rate:
+
+| from the shore | on board after | bytes each |
+| --- | --- | --- |
+| one block of six events | 0.5 s | 2,163 |
+| 500 such blocks at once | 22 s, of which the link needs about 17 | 2,257 |
+| 100 [notes](notes-on-board.md) of 50 characters | 4.6 s | 329 |
+
+A vessel on 0.3.2 kept sending its alerts to an upgraded shore, which blocked for them. The vessel served no automatic block, and had all after its own upgrade.
