@@ -11,6 +11,8 @@ use crate::hash_entity;
 const MAX_IDLE_INSERTS: u64 = 1 << 20;
 /// One record is cleaned for this many inserted facts.
 const INSERTS_PER_CLEANUP: u64 = 64;
+/// Inserts can create records faster than they clean them, so each expiry cleans up to this many more.
+const CLEANUPS_PER_EXPIRY: usize = 1 << 15;
 /// An eviction removes the least valuable of this many adjacent records.
 const EVICTION_SAMPLE_SIZE: usize = 8;
 /// One call ends after this many samples in which every record has a queued candidate.
@@ -69,6 +71,12 @@ impl Engine {
         Some(())
     }
 
+    pub(super) fn clean_expired_records(&mut self) {
+        for _ in 0..self.entities.count_records().min(CLEANUPS_PER_EXPIRY) {
+            self.clean_next_record();
+        }
+    }
+
     /// Drops the expired cells and the unused watches of one record, and the record if that empties it.
     fn clean_next_record(&mut self) -> Option<()> {
         let last_index = self.entities.count_records().checked_sub(1)?;
@@ -89,12 +97,13 @@ impl Engine {
             });
             edit_slice(&mut record.watches, |watches| {
                 watches.retain_mut(|watch| {
-                    if watch.is_in_queue() || watch.last_use >= idle_before {
+                    let bounds = &table[watch.slot];
+                    let is_expired = watch.window < expiry_ms.div_euclid(bounds.rule.timespan_ms());
+                    if watch.is_in_queue() || (watch.last_use >= idle_before && !is_expired) {
                         return true;
                     }
                     watch.partials = None;
                     // A key of a 7-day window may be silent for hours, and a search reads all its history.
-                    let bounds = &table[watch.slot];
                     watch.window >= bounds.newest_ms.div_euclid(bounds.rule.timespan_ms())
                 })
             });

@@ -370,6 +370,7 @@ impl Engine {
         self.bounds
             .iter_mut()
             .for_each(|bounds| bounds.expire(before_ms));
+        self.clean_expired_records();
         let mut retractions = std::mem::take(&mut self.store.retractions);
         retractions.retain(|&(time_ms, _, _), rule| {
             time_ms >= before_ms

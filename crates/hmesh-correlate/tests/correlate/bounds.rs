@@ -144,3 +144,29 @@ fn a_flood_of_entities_stays_within_the_budget_and_hides_no_slow_key() {
         "{statistics:?}, {engine_bytes}"
     );
 }
+
+#[test]
+fn expiry_frees_the_records_of_expired_entities_and_keeps_the_others() {
+    const WEEK_MS: i64 = 7 * 86_400_000;
+    let rules = compile_rule(WEEKLY_RULE);
+    let mut engine = Engine::new(rules.clone(), Box::new(MemoryIndex::default()));
+    let mut origins = Origins::new(&rules);
+    for week in 0..8 {
+        let time_ms = START_MS + 2 * week * WEEK_MS;
+        for entity in 1..=2000 {
+            let facts = acknowledge_entity(&mut origins, 0, time_ms, week * 2000 + entity);
+            engine.insert_facts(&facts);
+        }
+        // The six events of entity 0 lie on both sides of an expiry.
+        for number in 0..6 {
+            let facts = acknowledge_entity(&mut origins, number as u64 % 3, time_ms + number, 0);
+            engine.insert_facts(&facts);
+            engine.expire(time_ms);
+        }
+        let episodes = collect_witnesses(&mut engine);
+        assert_eq!(episodes.len(), 1, "week {week}");
+    }
+    let memory_bytes = engine.get_statistics().memory_bytes;
+    let engine_bytes = memory_bytes - engine.into_index().get_usage().memory_bytes;
+    assert!(engine_bytes < 2000 * 200, "{engine_bytes}");
+}
