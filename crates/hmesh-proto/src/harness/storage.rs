@@ -23,7 +23,7 @@ pub struct Content {
     /// Makes each read of a chunk or certificate fail.
     pub is_unreadable: bool,
     pub chunk_read_count: usize,
-    /// Keeps expired evidence and omits it from `select_older`, as a segment with newer chunks does.
+    /// Keeps expired evidence and verdicts, and omits them from `select_older`, as a segment with newer chunks does.
     pub has_mixed_segments: bool,
     /// If set, the indexes as of their last commits. Otherwise each start rebuilds them.
     pub indexes: Option<BTreeMap<IndexName, Arc<Mutex<MemoryIndex>>>>,
@@ -140,11 +140,11 @@ impl Storage for MemoryStorage {
         let expired = content.chunks.extract_if(.., |(log, _), record| {
             record.times.newest_ms
                 < match log.stream {
+                    Stream::Control | Stream::Annotation | Stream::Withheld => before_ms,
+                    _ if has_mixed_segments => i64::MIN,
                     Stream::Verdict | Stream::Notice | Stream::Settlement => {
                         before_ms.max(floors.decision_ms)
                     }
-                    stream if !stream.is_evidence() => before_ms,
-                    _ if has_mixed_segments => i64::MIN,
                     _ if log.origin == floors.own_node => evidence_before_ms,
                     _ => evidence_before_ms.max(floors.get_replica_ms(log.site)),
                 }

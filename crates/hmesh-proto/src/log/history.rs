@@ -31,6 +31,8 @@ pub struct RetainedHistory {
     pub extent: Extent,
     /// The positions of this node's site that three archives have confirmed.
     pub archived: super::Coverage,
+    /// The verdicts that a console's receipt names.
+    pub delivered: super::Coverage,
     /// Whether this leaf may lack entries of its own logs that its parent has yet to return.
     pub is_restoring_own_logs: bool,
     /// Peers' evidence from before this time is deleted to stay within the budget, and not asked for.
@@ -74,6 +76,7 @@ impl Default for RetainedHistory {
         RetainedHistory {
             extent: Extent::WholeSite,
             archived: Default::default(),
+            delivered: Default::default(),
             is_restoring_own_logs: false,
             floor_ms: i64::MIN,
             complete_ms: i64::MIN,
@@ -175,7 +178,7 @@ impl super::LogStore {
         }
     }
 
-    /// Removes from `positions` the held evidence that is known to have expired, which is never sent.
+    /// Removes from `positions` the held entries that are known to have expired, which no node is sent.
     pub fn subtract_known_expired(&self, positions: &mut super::Coverage) {
         positions.subtract(&self.stored_expired);
         positions.subtract(&self.select_below_floor(self.retention_start_ms));

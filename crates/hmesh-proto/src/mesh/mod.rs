@@ -193,6 +193,8 @@ impl Mesh {
             alert_store: None,
         };
         mesh.recover_state(&reported);
+        // This needs the revocations. Without it, the first subscribers would get expired verdicts.
+        mesh.retention.read_receipts(&mut mesh.context.logs);
         mesh
     }
 

@@ -192,6 +192,35 @@ fn a_verdict_that_a_console_has_not_committed_does_not_expire() {
 }
 
 #[test]
+fn an_expired_verdict_with_a_receipt_returns_to_no_node_and_no_mirror() {
+    let (mut fleet, key) = start_with_undelivered_verdict();
+    let (keeper, others) = (2, [0, 1, 3]);
+    fleet.restart_host(fleet.console);
+    fleet.expect_alert(&key, 30_000);
+    fleet.run_for(5 * REPAIR_MS);
+    fleet.hosts[keeper]
+        .storage
+        .lock_content()
+        .has_mixed_segments = true;
+    restart_fleet_after(&mut fleet, 25 * DAY_MS);
+    corroborate_clocks(&mut fleet);
+    fleet.run_for(5 * REPAIR_MS);
+    let count_verdicts = |fleet: &Fleet, host| count_stored_entries(fleet, host, Stream::Verdict);
+    let count_grafts = |fleet: &mut Fleet| fleet.get_mesh(3).context.counters.grafts;
+    fleet.hosts[3].storage = MemoryStorage::default();
+    restart_fleet_after(&mut fleet, 0);
+    for _ in 0..5 * REPAIR_MS / 1000 {
+        fleet.run_for(1000);
+        assert_eq!(others.map(|host| count_verdicts(&fleet, host)), [0; 3]);
+    }
+    assert!(count_verdicts(&fleet, keeper) > 0);
+    // The emptied node does not keep asking for them.
+    let graft_count = count_grafts(&mut fleet);
+    fleet.run_for(5 * REPAIR_MS);
+    assert_eq!(count_grafts(&mut fleet), graft_count);
+}
+
+#[test]
 fn a_shore_node_cannot_record_a_delivery_without_a_receipt() {
     let (mut fleet, key) = start_with_undelivered_verdict();
     let (site, console) = (fleet.get_identity(2).site, fleet.console);

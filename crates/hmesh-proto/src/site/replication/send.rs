@@ -58,19 +58,25 @@ fn take_piece(
         let duplicate = outbound.pop_duplicate_verdict(priority);
         let (id, pending) = duplicate.or_else(|| outbound.pop_chunk(priority, admission))?;
         let expiry_ms = logs.get_retention_start_ms();
+        // A node would store an expired verdict beside new ones, and so for another retention period.
+        let ignores_expiry = id.log.stream.is_verdict()
+            && (outbound.purpose == Purpose::Verdicts
+                || !logs.history.delivered.contains(id.get_position(0)));
         let (entry_count, piece) = logs.read_chunk(id, |chunk| {
-            let is_sent = chunk.entry_count > 0
-                && (chunk.times.newest_ms >= expiry_ms || id.log.stream.is_verdict());
+            let is_sent =
+                chunk.entry_count > 0 && (chunk.times.newest_ms >= expiry_ms || ignores_expiry);
             (
                 chunk.entry_count,
                 is_sent.then(|| chunk.build_piece(id, pending.offset)),
             )
         });
         let Some(mut piece) = piece else {
-            if entry_count > 0 && id.log.stream.is_evidence() {
+            if entry_count > 0 {
                 logs.record_stored_expired(id, entry_count);
-                (skipped.positions).insert(id.log, id.get_range(0..entry_count));
                 skipped.chunk_count += 1;
+                if id.log.stream.is_evidence() {
+                    (skipped.positions).insert(id.log, id.get_range(0..entry_count));
+                }
             } else if id.log.stream.is_verdict() {
                 outbound.verdict_relay.record_deleted(id);
             }

@@ -13,7 +13,9 @@ use super::Retention;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::encoding::encode;
-use crate::log::{ChunkId, Coverage, RANGES_PER_SETTLEMENT, Settlement, SettlementKind, Stream};
+use crate::log::{
+    ChunkId, Coverage, LogStore, RANGES_PER_SETTLEMENT, Settlement, SettlementKind, Stream,
+};
 use crate::site::replication::Replicator;
 use crate::wire::{Message, Purpose};
 
@@ -25,18 +27,15 @@ const RECEIPT_DOMAIN: &str = "hmesh receipt, version 1";
 
 #[derive(Default)]
 pub struct Deliveries {
-    delivered: Coverage,
-    /// The settlement entries that `delivered` reflects.
+    /// The settlement entries that `RetainedHistory::delivered` reflects.
     read_settlements: Coverage,
     next_record_ms: i64,
 }
 
 impl Deliveries {
     /// Forgets the deliveries of verdicts outside `held`, unless a stored settlement names them.
-    pub fn retain_held(&mut self, held: &Coverage) {
-        let mut deleted = self.delivered.clone();
-        deleted.subtract(held);
-        self.delivered.subtract(&deleted);
+    pub fn retain_held(&mut self, logs: &mut LogStore) {
+        logs.history.delivered = logs.history.delivered.select_common(&logs.held);
         self.read_settlements = Coverage::default();
     }
 }
@@ -103,7 +102,7 @@ impl Retention {
         let mut verdicts = context
             .logs
             .select_held(site, |log| log.stream.is_verdict());
-        verdicts.subtract(&self.deliveries.delivered);
+        verdicts.subtract(&context.logs.history.delivered);
         verdicts.subtract(&context.logs.revoked);
         verdicts
     }
@@ -112,7 +111,7 @@ impl Retention {
     fn select_without_receipt(&self, context: &Context, site: SiteId) -> Coverage {
         let deleted = context.logs.get_deleted().iter_site(site);
         let mut verdicts: Coverage = deleted.filter(|(log, _)| log.stream.is_verdict()).collect();
-        verdicts.subtract(&self.deliveries.delivered);
+        verdicts.subtract(&context.logs.history.delivered);
         verdicts.subtract(&context.logs.revoked);
         verdicts.extend(self.select_undelivered(context, site).iter());
         verdicts
@@ -137,7 +136,7 @@ impl Retention {
         {
             self.deliveries.next_record_ms =
                 context.clock_ms + RECORD_INTERVAL_MS.min(context.config.get_retention_ms());
-            self.deliveries.delivered.extend(positions.iter());
+            context.logs.history.delivered.extend(positions.iter());
             let kind = SettlementKind::Receipt {
                 certificate: console.certificate.clone(),
                 signature,
@@ -146,25 +145,28 @@ impl Retention {
         }
     }
 
-    /// Reads new settlement entries, and asks consoles for the receipts that they lack.
-    pub(super) fn update_deliveries(&mut self, context: &mut Context, replicator: &Replicator) {
-        let settlements = context
-            .logs
-            .held
-            .iter()
-            .filter(|(log, _)| log.stream == Stream::Settlement);
+    /// Reads new settlement entries. Returns whether all have been read.
+    pub fn read_receipts(&mut self, logs: &mut LogStore) -> bool {
+        let settlements = (logs.held.iter()).filter(|(log, _)| log.stream == Stream::Settlement);
         let mut unread: Coverage = settlements.collect();
         unread.subtract(&self.deliveries.read_settlements);
-        unread.subtract(&context.logs.revoked);
+        unread.subtract(&logs.revoked);
         for (chunk, offsets) in take_chunks(&mut unread) {
-            for (position, entry) in context.logs.read_entries(chunk, offsets) {
+            for (position, entry) in logs.read_entries(chunk, offsets) {
                 self.deliveries.read_settlements.insert_position(position);
-                if let Some(positions) = read_receipt(&mut context.logs.trust, &entry) {
-                    self.deliveries.delivered.extend(positions.iter());
+                if let Some(positions) = read_receipt(&mut logs.trust, &entry) {
+                    logs.history.delivered.extend(positions.iter());
                 }
             }
         }
-        if !unread.is_empty() || context.clock_ms < self.deliveries.next_record_ms {
+        unread.is_empty()
+    }
+
+    /// Reads new settlement entries, and asks consoles for the receipts that they lack.
+    pub(super) fn update_deliveries(&mut self, context: &mut Context, replicator: &Replicator) {
+        if !self.read_receipts(&mut context.logs)
+            || context.clock_ms < self.deliveries.next_record_ms
+        {
             return;
         }
         let subscriptions = (replicator.iter_outbound(..))

@@ -375,7 +375,7 @@ impl Retention {
         if context.clock_ms - self.pruned_ms >= get_lifetime_ms(context) {
             self.pruned_ms = context.clock_ms;
             context.logs.forget_deleted_logs();
-            self.deliveries.retain_held(&context.logs.held);
+            self.deliveries.retain_held(&mut context.logs);
         }
         self.floor.store_deleted(context);
         context.counters.deleted_entries += deleted_count;
