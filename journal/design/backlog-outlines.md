@@ -71,7 +71,7 @@ load is evaluated, which also keeps them from requesting windows that the shore 
 without that fix, because the load ended before the throttled outline arrived, so its test is one of the part alone. A feed that left a slow
 owner's backlog to the logs would also have dropped answers, which are not in the logs yet; they now stay queued.
 
-docs/outage-performance.md has the final figures. All but the reference run at 64 kbit/s predate the last row's change. 489a4a4 cannot
+journal/measurements/earlier-outage-figures.md has the final figures. All but the reference run at 64 kbit/s predate the last row's change. 489a4a4 cannot
 run under this benchmark, because its configuration and its link emulator's file differ, so its runs did not alternate with these.
 
 ## Wrong guesses

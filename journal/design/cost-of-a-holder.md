@@ -34,7 +34,7 @@ Unless stated, figures are from `perf` with DWARF stacks, on a machine of 32 cor
 | Holders pause once for the time descheduled, other nodes four times | Not measured. Holders had paused as long as the nodes that yield to them |
 
 Together with the new index and engine, alternately on an idle machine, the last late alert took 7, 7 and 10 s against 0.2.3's 26, 28 and 29.
-[The docs](../../docs/disk-performance.md#a-restarted-or-wiped-archive) have the copy.
+[The measurements](../measurements/earlier-disk-figures.md#a-restarted-or-wiped-archive) have the copy.
 
 ## Options that were left out
 

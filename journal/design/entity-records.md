@@ -9,7 +9,7 @@ The engine's cost for a line grew with age: in 3146c7f, from 10 µs in hour 2 to
 
 `pack_benchmark` now prints the cost by age, checks a sample of addresses against the oracle, and prints a digest of all episodes. Every version
 below gave the same digests. Times are the thread's CPU time on a shared VM with a load average of 40 to 1,300, one run each. Reads are deterministic.
-[The manual](../../docs/disk-performance.md#a-holder-by-age) has the current figures.
+[The measurements](../measurements/earlier-disk-figures.md#a-holder-by-age) have the later figures.
 
 ## Options
 

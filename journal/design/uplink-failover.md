@@ -29,7 +29,7 @@ That ended its handover, although it had warm links, and its restarted successor
 
 ## Real processes
 
-`hmesh bench failover` showed two delays that the simulator hides. docs/uplink-performance.md has the method and the final runs;
+`hmesh bench failover` showed two delays that the simulator hides. journal/measurements/earlier-uplink-figures.md has the method and the final runs;
 for 0.1, the scenario was added to its own benchmark. Each cell has the p99 and the maximum in s, of one or two runs.
 
 | change, cumulative | gateway | mirror | shore site | all mirrors |

@@ -3,7 +3,7 @@
 ## Problem
 
 `hmesh bench` showed a vessel receiving 10 to 18 kbit/s against a goal of 8, and the other uplink goals had been
-measured only in simulation. `hmesh bench-uplink` now measures them; docs/uplink-performance.md has the method. All
+measured only in simulation. `hmesh bench-uplink` now measures them; journal/measurements/earlier-uplink-figures.md has the method. All
 figures here are single runs on a heavily loaded machine, not three alternating ones, so only large differences count.
 
 ## What was no fault

@@ -6,7 +6,7 @@ Release 0.1 had a p99 of 1.5 s over a link whose delay is 0.35 s. It sent at mos
 round trip for their proof, and one lost packet blocked the ordered stream for another. A head for every entry would cost 100 kbit/s.
 
 Unless stated, figures are single runs of `hmesh bench-uplink` with real processes. Bytes by message type come from a temporary trace.
-docs/uplink-performance.md has the final, repeated runs.
+journal/measurements/earlier-uplink-figures.md has the final, repeated runs.
 
 ## Rooflines
 

@@ -6,7 +6,7 @@ All figures come from real processes under the [reference load](../../docs/local
 matching. Satellite links are emulated at 700 ms, 512 kbit/s and 1% loss. An oracle checks every alert. Detection
 latency runs from the last necessary acknowledgement until the alert is read at the console. Each figure is one run
 unless a range is given; with under 100 samples, p99 is the maximum. See also [ingest](../../docs/ingest-performance.md) and the
-[uplink](../../docs/uplink-performance.md).
+[uplink](earlier-uplink-figures.md).
 
 ## The whole fleet
 

@@ -32,3 +32,39 @@ was too short for the fault to spread, or it is not the main cause. Two hours ha
 
 In that run, two thirds of the alert store were SQLite's WAL file, which keeps its largest size, and a sixth the search index.
 `journal_size_limit` was not tried.
+
+## Release 0.3.2
+
+40 nodes ran `hmesh bench churn --workload soak --duration-s 7200 --seed 46`, while a rule was added or removed every 3 minutes. The host was saturated.
+Holders, as median and maximum, in MB:
+
+| from minute | 12 | 24 | 36 | 48 | 60 | 72 |
+| --- | --- | --- | --- | --- | --- | --- |
+| segments | 4, 21 | 8, 34 | 13, 60 | 17, 76 | 23, 88 | 22, 98 |
+| alert store, without its WAL | 2, 4 | 4, 6 | 5, 11 | 7, 12 | 8, 16 | 9, 18 |
+| heap | 20, 68 | 25, 78 | 35, 80 | 34, 90 | 38, 100 | 44, 103 |
+| descriptors | 38, 85 | 42, 85 | 50, 85 | 50, 85 | 56, 85 | 57, 87 |
+
+Data expires after 15 minutes, so the segments should have been level from about minute 25.
+
+| what grows | how it was found | state |
+| --- | --- | --- |
+| verdicts in segments | the files' creation times: a node wrote 16 MB of them within seconds, twice in five minutes | [N210](../bugs/storage/N210-expired-verdicts-circulate.md), fixed. The first fix above made it worse: forgetting deleted verdicts fetches them again |
+| records of entities | jemalloc's heap profiles | [N211](../bugs/storage/N211-expired-records-stay-in-memory.md), fixed |
+| summaries, the largest part of an owner's heap | the same | they expire by the day, so two hours cannot show that. `mesh.summary_memory_mib` bounds them |
+| tombstones of alerts, and rows of deleted findings | `dbstat` | by design, up to a share of the store's budget |
+| the search index, at 5 kB for each live incident | `dbstat` | a wrong guess. In a model of 120,000 insertions with 500 live rows, its peaks stay at 1.1 MB |
+
+A node expires no verdict in a pass that finds over 1,024 without a receipt. A sustained storm of about 17 verdicts a second therefore postpones their expiry until it ends. That is unchanged.
+
+## Fourteen days in 28 minutes
+
+To reach the expiry by day, 13 nodes ran under `libfaketime`, with a retention period of one day. Every two minutes all clocks stepped by a day, and `hmesh load run` sent
+78,000 matching events of new entities. No day had a missed, false or duplicate alert. The heap of the vessel's five holders, in MB:
+
+| day | 3 | 7 | 13 |
+| --- | --- | --- | --- |
+| 0.3.2 | 21 to 26 | 34 to 54 | 52 to 71 |
+| with the fix of N211 | 21 to 24 | 26 to 34 | 30 to 51 |
+
+The ports' busiest nodes reached 100 to 120 MB in both runs, and changed little after day 9.

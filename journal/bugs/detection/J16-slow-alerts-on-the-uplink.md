@@ -10,7 +10,7 @@ A restore no longer delays episodes of newer events ([gaps](../../design/gaps.md
 
 ## Until 0.2.3
 
-Release 0.2 reduced the slowest alert after the failure of all mirrors from 8.7 to 5.9 s (docs/uplink-performance.md).
+Release 0.2 reduced the slowest alert after the failure of all mirrors from 8.7 to 5.9 s (journal/measurements/earlier-uplink-figures.md).
 
 Nobody worked on the rest. The wait for a restore prevents false alerts from events that are sent again ([partial views](../../design/partial-views.md)).
 The pacer still counts packets that only acknowledge as in flight ([assumptions](../../design/assumptions-storage-transport.md)); its effect is not measured.
