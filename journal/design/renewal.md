@@ -33,6 +33,11 @@ A change of issuer would also need new logs, since a log keeps the certificate w
 | a signed receipt from each node | not built: 6,000 further control records at every process |
 | **the site's health report** | its root lists the ids of the site's renewals, as it does for blocks, and the dead members whose known certificate is older. Until the id arrives, the console lists the whole record |
 
+## Cost
+
+Renewing 305 certificates took 9.8 s, of which 0.5 s was CPU time (one run of a development build, on a host with a load over 150 on 32 cores). The authority syncs the record of each one.
+In that run a vessel on 0.2.3 stayed connected and was listed as pending, and its nodes installed their certificates when they were upgraded.
+
 ## Limit
 
 A node whose certificate has expired gets no record. Accepting an expired certificate in the handshake, if the acceptor holds its renewal, would fix that for one node. On a vessel whose certificates have all expired, no node is the gateway,
