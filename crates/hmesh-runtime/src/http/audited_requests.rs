@@ -14,10 +14,10 @@ const MAX_TARGET_BYTES: usize = 700;
 /// Returns the action of an authorized request, unless it only lists alerts or reads the state of the fleet.
 fn classify_request(request: &Request) -> Option<&'static str> {
     match request.uri().path() {
+        path if path.starts_with("/v1/entity") || path == "/v1/observations" => Some("lookup"),
         _ if !request.method().is_safe() => Some("change"),
         path if path.ends_with("/lines") => Some("line_fetch"),
         path if path.ends_with("/proof") => Some("export"),
-        path if path.starts_with("/v1/entity") || path == "/v1/observations" => Some("lookup"),
         _ => None,
     }
 }
