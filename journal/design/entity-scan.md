@@ -56,3 +56,7 @@ These are development builds, three runs each, on 32 cores with a load average o
 | 1,002,000 | 3.8 to 6.3 s | 12.8 to 14.4 s |
 
 At the larger size, a holder of 500,000 events took 1.9 s of CPU for a check, on average over both lists.
+
+The first version asked again only within 10 s. After a restart the holders were busy for minutes, and paused for up to 3.5 s at a load average of 150 to 190. Most checks then named a live site as unanswered,
+probably because the console had replaced its link. A site now gets six attempts with shorter scans, and a holder drops the job of a closed link. After another restart, at 160 to 245, three checks took 39 to 45 s, were exact,
+and reported a partial scan. In a fourth, one port was paused, and the other did not answer within 55 s either. That was not traced. An idle host and a site of over a million events have not been measured.

@@ -350,9 +350,13 @@ pub struct ValuesLookup {
     pub site_name: String,
     /// The event times.
     pub times: Range<i64>,
+    /// The time after which the holder reads no further period of its logs.
+    pub scan_ms: i64,
 }
 
 impl ValuesLookup {
+    /// The greatest `scan_ms` that a holder applies.
+    pub const MAX_SCAN_MS: i64 = 35_000;
     /// A lookup with more values gets no answer.
     pub const MAX_VALUES: usize = 20_000;
 }

@@ -18,7 +18,7 @@ use super::entity::{EntityEvent, resolve_times};
 use super::{ApiError, ApiState, check_length};
 use crate::Indicator;
 use crate::incident::clamp_time;
-use crate::mesh_view::{MeshView, MissingSite, list_missing_sites};
+use crate::mesh_view::{MissingSite, list_missing_sites};
 
 /// The path of the one route that takes a POST, and changes nothing.
 pub const VALUES_PATH: &str = "/v1/entity/values";
@@ -26,8 +26,8 @@ pub const VALUES_PATH: &str = "/v1/entity/values";
 pub(super) const MAX_BODY_BYTES: usize = 4 << 20;
 /// Each check occupies a holder of every site.
 const MAX_CONCURRENT_CHECKS: usize = 2;
-/// A site whose holder fails this early is asked again, because another holder may answer in time.
-const RETRY_PERIOD: Duration = Duration::from_secs(10);
+/// An answer is lost with its link, which a busy holder's pause can close.
+const MAX_ATTEMPTS: u32 = 6;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const SITE_TIMEOUT: Duration = Duration::from_secs(55);
 
@@ -103,18 +103,22 @@ fn recognise_values(texts: &[String]) -> Result<Vec<String>, ApiError> {
     Ok(Vec::from_iter(values))
 }
 
-async fn ask_site(mesh: &dyn MeshView, lookup: ValuesLookup) -> Option<SiteValues> {
+/// Calls `send_lookup` with a `scan_ms` until it answers. Each further attempt reads the logs for less
+/// time, so that at least the index's answer arrives.
+async fn ask_with_retries<F: Future<Output = Option<LookupAnswer>>>(
+    send_lookup: impl Fn(i64) -> F,
+) -> Option<SiteValues> {
     let started = Instant::now();
-    let send_lookup = || mesh.send_lookup(&lookup.site_name, None, Lookup::Values(lookup.clone()));
-    let mut answer = send_lookup().await;
-    if answer.is_none() && started.elapsed() < RETRY_PERIOD {
-        sleep(RETRY_DELAY).await;
-        answer = send_lookup().await;
+    for attempt in 0..MAX_ATTEMPTS {
+        sleep(RETRY_DELAY * attempt.min(1)).await;
+        let remaining_ms = ValuesLookup::MAX_SCAN_MS - started.elapsed().as_millis() as i64;
+        if let Some(LookupAnswer::Values(values)) =
+            send_lookup(remaining_ms.max(0) >> attempt).await
+        {
+            return Some(values);
+        }
     }
-    match answer? {
-        LookupAnswer::Values(values) => Some(values),
-        _ => None,
-    }
+    None
 }
 
 pub(super) async fn check_values(
@@ -133,12 +137,18 @@ pub(super) async fn check_values(
     let values = values.await.map_err(ApiError::unavailable)??;
     let sites = mesh.get_fleet().await;
     let answers = join_all(sites.iter().map(async |report| {
-        let lookup = ValuesLookup {
-            values: values.clone(),
-            site_name: report.site.clone(),
-            times: times.clone(),
+        let send_lookup = |scan_ms| {
+            let lookup = ValuesLookup {
+                values: values.clone(),
+                site_name: report.site.clone(),
+                times: times.clone(),
+                scan_ms,
+            };
+            mesh.send_lookup(&report.site, None, Lookup::Values(lookup))
         };
-        timeout(SITE_TIMEOUT, ask_site(&*mesh, lookup)).await.ok()?
+        timeout(SITE_TIMEOUT, ask_with_retries(send_lookup))
+            .await
+            .ok()?
     }))
     .await;
     let are_complete =
@@ -178,4 +188,18 @@ pub(super) async fn check_values(
     report.matches = matches.into_values().collect();
     (report.matches).sort_by_key(|found| std::cmp::Reverse(found.last_event.time));
     Ok(Json(report))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_holder_whose_long_requests_are_lost_is_asked_for_a_shorter_scan() {
+        let send_lookup = |scan_ms| {
+            let answer = LookupAnswer::Values(SiteValues::default());
+            std::future::ready((scan_ms < 10_000).then_some(answer))
+        };
+        assert!(ask_with_retries(send_lookup).await.is_some());
+    }
 }

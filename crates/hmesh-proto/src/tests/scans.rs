@@ -100,6 +100,7 @@ fn a_check_of_values_that_runs_out_of_time_has_searched_the_whole_index() {
             values: values.to_vec(),
             site_name: "port".into(),
             times: 0..i64::MAX,
+            scan_ms: ValuesLookup::MAX_SCAN_MS,
         };
         let mesh = fleet.get_mesh(0);
         let site = mesh.context.identity.site;

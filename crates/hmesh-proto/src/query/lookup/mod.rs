@@ -72,6 +72,7 @@ struct PendingRequest {
     /// How far `deadline_ms` is extended while `next_hop` is heard.
     max_deadline_ms: i64,
     is_for_lines: bool,
+    is_for_values: bool,
     /// The member that answers in this node's place. The request fails with it.
     holder: Option<NodeId>,
 }
@@ -185,6 +186,7 @@ impl Lookups {
                 deadline_ms,
                 max_deadline_ms,
                 is_for_lines,
+                is_for_values,
                 holder: holder.or(node.filter(|_| is_for_api && !is_local)),
             },
         );
@@ -390,9 +392,17 @@ impl Lookups {
                 context.membership.is_silent(holder) || context.links.get(link).is_none()
             })
         };
+        // Its job would otherwise take the time of the request that replaces it.
+        let has_lost_link = |pending: &PendingRequest| {
+            let previous_hop = pending.requester.map(|(connection, _)| connection);
+            let mut hops = previous_hop.into_iter().chain(pending.next_hop);
+            pending.is_for_values && hops.any(|link| context.links.get(link).is_none())
+        };
         let expired = (self.pending.iter())
             .filter(|(_, pending)| {
-                pending.deadline_ms <= context.clock_ms || has_lost_holder(pending)
+                pending.deadline_ms <= context.clock_ms
+                    || has_lost_holder(pending)
+                    || has_lost_link(pending)
             })
             .map(|(request, _)| *request);
         for request in Vec::from_iter(expired) {

@@ -20,11 +20,6 @@ use crate::log::Position;
 
 /// Leaves a client's whole request under a minute.
 pub const VALUES_TIMEOUT_MS: i64 = 50_000;
-const READ_BUDGET: ReadBudget = ReadBudget {
-    target_ms: 35_000,
-    max_ms: 42_000,
-    growth_divisor: 4,
-};
 const PROBES_PER_SLICE: usize = 32;
 const EVENTS_PER_SLICE: usize = 32;
 
@@ -88,8 +83,14 @@ impl ValuesJob {
         lookup: ValuesLookup,
         is_partial: bool,
     ) -> Option<Self> {
+        let target_ms = lookup.scan_ms.clamp(0, ValuesLookup::MAX_SCAN_MS);
+        let budget = ReadBudget {
+            target_ms,
+            max_ms: target_ms + target_ms / 5,
+            growth_divisor: 4,
+        };
         (lookup.values.len() <= ValuesLookup::MAX_VALUES).then(|| Self {
-            reader: LogReader::new(context, site, lookup.times.clone(), READ_BUDGET).into(),
+            reader: LogReader::new(context, site, lookup.times.clone(), budget).into(),
             lookup,
             table: ValueTable::default(),
             described_bytes: 0,
