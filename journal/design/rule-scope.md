@@ -29,7 +29,7 @@ One function, `find_evaluation_start_ms`, tells the site's engine, the ring's se
   retention period, evaluates everything. The ring loads only from the oldest entry that it settled in between.
 - **A former version may list a rule whose facts are no longer derived.** It then counts as holding, and all retained episodes alert at the publication. Evaluating it on the remaining facts would miss episodes that both packs have.
 - **The ring started at the change, not one timespan before it.** After a restart it therefore missed episodes that began before the look-back and ended within it. That was an untraced lead of release 0.2.3.
-- **Evidence overtakes its pack.** In 1 of 1,100 simulated runs, a ring owner had the entries of a pack that was published at sea before that pack, took them for new, and signed a live alert. It now awaits each unknown pack for 15 s.
+- **Evidence overtakes its pack.** In 1 of 1,100 simulated runs, a ring owner had the entries of a pack that was published at sea before that pack, took them for new, and signed a live alert. It then awaited each unknown pack for 15 s, which fails if the pack is void or lost. Now the entry bounds its pack's date ([N101](../bugs/detection/N101-unknown-pack-clears-retroactive.md)).
 - **A resend is judged by its earliest copy,** and a site asks for those of the others ([T712](../bugs/rules/T712-resend-after-change-is-not-retroactive.md)).
 
 A version with other alert ids does not count. Its episodes have alerted under those ids, so each would be listed again. Telling the late ones apart needs the absence of a verdict, which is no function of the evidence.
@@ -37,7 +37,7 @@ This loses something that 0.2.3 had: after a new timespan, a returning vessel's 
 
 ## The flag and the dates
 
-The decider signs `retroactive` in verdict version 3. It writes version 2 whenever a reader would infer "live" from the proof, so a 0.2.3 vessel still lists those. A pack that stays unknown counts as later than all others: in doubt an alert is live.
+The decider signs `retroactive` in verdict version 3. It writes version 2 whenever a reader would infer "live" from the proof, so a 0.2.3 vessel still lists those. For a reader of a verdict without the flag, an unknown pack counts as later than all others: in doubt an alert is live.
 
 No clock enters the filter, so a date in the future would hide a cut-off site's episodes until then. The server refuses a date that is over 60 s from its clock. Refusing one that is ahead of its peers' clocks was rejected, because
 slow peers could then block every publication. The command dates the pack by the peers' median if the server is over five minutes ahead of it.

@@ -23,6 +23,7 @@ A site is upgraded as a whole, so messages inside one were free to change.
 | [deliveries](console-state.md) and [`single_source`](gaps.md) | the annotation actions `deliver`, `attempt`, `mark_single_source` and `clear_single_source` | stores them without effect | a stream of their own |
 | a proof's pack | a prefix of the exported file, after a zero byte, which no verdict starts with | cannot verify the file | the pack in each verdict, which crosses the uplink |
 | [`evidence-of`](evidence-of.md), after 0.3.1 | evidence kind 130, with a field of the tag `0xFFFFFFFC`; the key `is_alert_evidence` of a listed rule | stores and relays the entry without evaluating it, like 0.3.1. It refuses the pack, and a verdict of such a rule | kind 129, which would pass for an event of the deriving node |
+| the [date of a pack](../bugs/detection/N101-unknown-pack-clears-retroactive.md) that is later than the event, after 0.3.2 | a field with the tag `0xFFFFFFF0` | ignores the field, and takes an unknown pack for the latest | the date in every entry |
 | [findings](findings.md), after 0.3.1 | kind 1 in the attributes of version 3, and a header that names no real episode | stores and relays it, like 0.3.1, and does not record it as delivered | a stream of their own |
 | [renewals](renewal.md), after 0.3.2 | the control command `Renew` | stores and relays it, like 0.3.2 | a message of its own, which would not reach a vessel that returns later |
 | [response logs](automatic-blocks.md), after 0.3.2 | annotation logs in new scopes, under a new purpose of subscription | skips the subscription, like 0.3.2 | control records |

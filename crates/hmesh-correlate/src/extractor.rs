@@ -149,6 +149,7 @@ impl Extractor {
         if is_oversized {
             drop_surplus_values(&mut observation);
         }
+        observation.record_pack_date(self.rules.pack().get_published_ms());
         let fingerprints = event.get_fingerprints();
         let copies = std::iter::repeat_n(observation, fingerprints.len());
         let mut former_identities = event.iter_former_identities();

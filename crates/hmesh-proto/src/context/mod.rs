@@ -29,7 +29,7 @@ use self::counters::Counters;
 use self::durability::Durability;
 pub use self::durability::{REPLICA_SYNC_MS, ReportQueue};
 pub use self::lag::{LAG_DURATION_MS, Lag};
-pub use self::publications::{MAX_CLOCK_SKEW_MS, Publications, get_pack_id};
+pub use self::publications::{MAX_CLOCK_SKEW_MS, Publications};
 pub use self::site_status::{
     get_received_site_status, get_uplink_site_status, is_served_by_mirrors, is_site_status_fresh,
     record_site_retention,
@@ -76,11 +76,8 @@ pub enum Signal {
     CopiesChecked(hmesh_api::RequestId, hmesh_api::CopyCheck),
     /// A site's decider needs other sites' copies of these facts. [`Signal::PacksFound`] follows.
     PacksRequested(hmesh_api::RequestId, Vec<hmesh_correlate::Fact>),
-    /// Those copies, each with its [`get_pack_id`].
-    PacksFound(
-        hmesh_api::RequestId,
-        Vec<(hmesh_correlate::Fact, Option<u32>)>,
-    ),
+    /// Those copies, each with the date of the pack that matched it.
+    PacksFound(hmesh_api::RequestId, Vec<(hmesh_correlate::Fact, i64)>),
 }
 
 pub struct Context {

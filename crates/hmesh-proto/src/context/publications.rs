@@ -27,25 +27,22 @@ impl Publications {
         (self.0).insert(rules.pack_id(), rules.pack().get_published_ms());
     }
 
-    /// Returns the date of the pack with [`get_pack_id`]'s result. An unknown pack may be in transit, so it
-    /// counts as later than all others.
-    pub fn get_pack_date_ms(&self, pack_id: Option<u32>) -> i64 {
-        match pack_id.map(|pack_id| self.0.get(&pack_id)) {
-            Some(Some(Some(date_ms))) => *date_ms,
-            Some(None) => i64::MAX,
-            Some(Some(None)) | None => i64::MIN,
+    /// Returns the date of the pack that matched `observation`, or `None` if that pack is unknown.
+    fn find_pack_date_ms(&self, observation: Option<&Observation>) -> Option<i64> {
+        // An entry of release 0.1 names no pack.
+        match observation.filter(|entry| entry.version_1_contribution.is_none()) {
+            Some(entry) => Some(self.0.get(&entry.pack_id)?.unwrap_or(i64::MIN)),
+            None => Some(i64::MIN),
         }
     }
 
-    pub fn has_pack(&self, pack_id: u32) -> bool {
-        self.0.contains_key(&pack_id)
+    /// Returns the date of the pack that matched `observation`. A pack can be in transit, void or lost,
+    /// and the result is then the entry's own upper bound.
+    pub fn get_pack_date_ms(&self, observation: Option<&Observation>) -> i64 {
+        (self.find_pack_date_ms(observation))
+            .or_else(|| observation.map(Observation::get_max_pack_date_ms))
+            .unwrap_or(i64::MIN)
     }
-}
-
-/// Returns the pack that matched `observation`. An entry of release 0.1 names none.
-pub fn get_pack_id(observation: Option<&Observation>) -> Option<u32> {
-    let observation = observation.filter(|entry| entry.version_1_contribution.is_none())?;
-    Some(observation.pack_id)
 }
 
 impl Context {
@@ -55,7 +52,7 @@ impl Context {
         let body = &verdict.body;
         let median_ms = self.unix_ms.saturating_sub(self.clock_error_ms);
         let get_date_ms =
-            |observation| self.publications.get_pack_date_ms(get_pack_id(observation));
+            |observation| (self.publications.find_pack_date_ms(observation)).unwrap_or(i64::MAX);
         body.is_retroactive.unwrap_or_else(|| {
             (body.rule.definition().changed_ms).is_some_and(|changed_ms| {
                 body.time_ms < changed_ms

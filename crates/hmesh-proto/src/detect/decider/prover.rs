@@ -324,7 +324,7 @@ impl Decider {
                     apply_proof(context, replicas, ring, Tier::Ring, proving, site, proof);
                 }
             });
-        } else if !(self.pack_requests).handle_proof(connection, id, &proof) {
+        } else if !(self.pack_requests).handle_proof(context, connection, id, &proof) {
             self.handle_audit_proof(context, connection, id, &proof);
         }
     }

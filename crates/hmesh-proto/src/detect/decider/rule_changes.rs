@@ -17,7 +17,7 @@ use super::candidate::{CandidateKey, Decider, Tier};
 use super::get_engine;
 use super::prover::PROOF_TIMEOUT_MS;
 use super::waits::compute_rank_wait_ms;
-use crate::context::{Context, Signal, get_pack_id};
+use crate::context::{Context, Signal};
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::log::{Position, Proof, decode_observation};
@@ -30,12 +30,9 @@ pub(super) const MAX_READ_FACTS: usize = 1 << 16;
 const MAX_OPEN_REQUESTS: usize = 128;
 /// An episode is ruled out without a site's answer only after this many requests to it.
 const MAX_ATTEMPT_COUNT: usize = 10;
-/// Evidence can overtake the pack that matched it. Each unknown pack is awaited once, for this long.
-const PACK_WAIT_MS: i64 = 15_000;
-const MAX_AWAITED_PACKS: usize = 1024;
 
-/// The [`get_pack_id`] of each entry.
-type PackIds = BTreeMap<Source, Option<u32>>;
+/// The date of the pack that matched each entry.
+type PackDates = BTreeMap<Source, i64>;
 
 struct Request {
     candidate: CandidateKey,
@@ -46,7 +43,7 @@ struct Request {
 
 #[derive(Default)]
 struct Answers {
-    pack_ids: PackIds,
+    pack_dates_ms: PackDates,
     /// The entries that were requested, and are not in a request that has timed out.
     requested: BTreeSet<Source>,
     open_request_count: usize,
@@ -59,7 +56,7 @@ struct CopyRequest {
     /// It is sent in the decider's turn, so that a site asks once if a verdict follows.
     turn_ms: i64,
     id: Option<RequestId>,
-    copies: Option<Vec<(Fact, Option<u32>)>>,
+    copies: Option<Vec<(Fact, i64)>>,
     polled_ms: i64,
 }
 
@@ -72,28 +69,6 @@ pub(super) struct PackRequests {
     requests: BTreeMap<u64, Request>,
     answers: BTreeMap<CandidateKey, Answers>,
     pruned_ms: i64,
-    awaited_packs: AwaitedPacks,
-}
-
-/// When the wait for each unknown pack ends, by id.
-#[derive(Default)]
-struct AwaitedPacks(BTreeMap<u32, i64>);
-
-impl AwaitedPacks {
-    /// Whether one of `pack_ids` is unknown, and may arrive soon.
-    fn must_wait(&mut self, context: &Context, pack_ids: &PackIds) -> bool {
-        let mut must_wait = false;
-        for &pack_id in pack_ids.values().flatten() {
-            if !context.publications.has_pack(pack_id) && self.0.len() < MAX_AWAITED_PACKS {
-                let deadline_ms = self
-                    .0
-                    .entry(pack_id)
-                    .or_insert(context.clock_ms + PACK_WAIT_MS);
-                must_wait |= context.clock_ms < *deadline_ms;
-            }
-        }
-        must_wait
-    }
 }
 
 /// Returns the entries of whole events, up to the size of one proof. Those that each log got last come
@@ -119,8 +94,16 @@ pub(super) fn select_sources(facts: &[Fact]) -> BTreeSet<Source> {
     sources
 }
 
-pub(super) fn decode_pack_id(entry: &[u8]) -> Option<u32> {
-    get_pack_id(decode_observation(entry).as_ref())
+fn decode_pack_date_ms(context: &Context, entry: &[u8]) -> i64 {
+    (context.publications).get_pack_date_ms(decode_observation(entry).as_ref())
+}
+
+/// Returns the dates for those of `sources` that this node holds.
+pub(super) fn read_pack_dates(context: &mut Context, sources: BTreeSet<Source>) -> PackDates {
+    PackDates::from_iter(sources.into_iter().filter_map(|source| {
+        let entry = context.logs.read_entry(source.into())?;
+        Some((source, decode_pack_date_ms(context, &entry)))
+    }))
 }
 
 /// Returns the flag that a verdict with `timing` signs. It has none if a reader infers from `proof` that
@@ -132,9 +115,7 @@ pub(super) fn select_signed_flag(
     proof: &Proof,
 ) -> Option<bool> {
     let is_evidently_live = earlier_than_ms.is_none_or(|changed_ms| {
-        (proof.iter_entries()).any(|(_, entry)| {
-            context.publications.get_pack_date_ms(decode_pack_id(entry)) >= changed_ms
-        })
+        (proof.iter_entries()).any(|(_, entry)| decode_pack_date_ms(context, entry) >= changed_ms)
     });
     (timing != Timing::Live || !is_evidently_live).then_some(timing != Timing::Live)
 }
@@ -166,49 +147,36 @@ impl PackRequests {
         let is_truncated = facts.len() >= MAX_READ_FACTS;
         // Masked facts stay: they enter no score, and nothing would repeat the decision after a heal.
         facts.retain(|fact| !context.logs.is_invalid_or_revoked(fact.source.into()));
-        let classify = |context: &Context, facts: &[Fact], pack_ids: &PackIds| {
-            let dates_ms = (pack_ids.iter())
-                .map(|(source, id)| (*source, context.publications.get_pack_date_ms(*id)));
+        let classify = |facts: &[Fact], pack_dates_ms: &PackDates| {
             let evidence = EpisodeEvidence {
                 facts,
                 is_truncated,
-                pack_dates_ms: &dates_ms.collect(),
+                pack_dates_ms,
             };
             versions.classify_episode(key, time_ms, &evidence)
         };
         let mut sources = select_sources(&facts);
         if *tier == Tier::Site {
-            let mut pack_ids = PackIds::from_iter(sources.into_iter().filter_map(|source| {
-                Some((
-                    source,
-                    decode_pack_id(&context.logs.read_entry(source.into())?),
-                ))
-            }));
-            if self.awaited_packs.must_wait(context, &pack_ids) {
-                return Poll::Pending;
-            }
-            let timing = classify(context, &facts, &pack_ids);
+            let mut pack_dates_ms = read_pack_dates(context, sources);
+            let timing = classify(&facts, &pack_dates_ms);
             let is_site_local =
                 (rules.get_rule(key.rule)).is_none_or(|rule| rule.is_site_local_key(key));
             // A copy can only make an event's first pack earlier.
-            if is_site_local || timing == classify(context, &facts, &PackIds::new()) {
+            if is_site_local || timing == classify(&facts, &PackDates::new()) {
                 return Poll::Ready(timing);
             }
             let known = facts
                 .iter()
-                .filter(|fact| pack_ids.contains_key(&fact.source));
+                .filter(|fact| pack_dates_ms.contains_key(&fact.source));
             let copies = ready!(self.poll_copies(context, ring, candidate, known));
-            pack_ids.extend(copies.iter().map(|(copy, pack_id)| (copy.source, *pack_id)));
+            pack_dates_ms.extend(copies.iter().map(|(copy, date_ms)| (copy.source, *date_ms)));
             facts.extend(copies.into_iter().map(|(copy, _)| copy));
-            return Poll::Ready(classify(context, &facts, &pack_ids));
+            return Poll::Ready(classify(&facts, &pack_dates_ms));
         }
         let answers = self.answers.entry(candidate.clone()).or_default();
         answers.polled_ms = context.clock_ms;
-        if self.awaited_packs.must_wait(context, &answers.pack_ids) {
-            return Poll::Pending;
-        }
         sources.retain(|source| !answers.requested.contains(source));
-        let timing = classify(context, &facts, &answers.pack_ids);
+        let timing = classify(&facts, &answers.pack_dates_ms);
         // A verdict waits for one timeout at most. Ruling one out takes more.
         let attempt_count = match timing {
             Timing::OutOfScope => MAX_ATTEMPT_COUNT,
@@ -230,7 +198,7 @@ impl PackRequests {
         ring: &RingOwner,
         candidate @ (tier, episode): &CandidateKey,
         facts: impl Iterator<Item = &'a Fact>,
-    ) -> Poll<Vec<(Fact, Option<u32>)>> {
+    ) -> Poll<Vec<(Fact, i64)>> {
         let request =
             (self.copy_requests.entry(candidate.clone())).or_insert_with(|| CopyRequest {
                 turn_ms: context.clock_ms + compute_rank_wait_ms(context, ring, *tier, episode),
@@ -319,16 +287,22 @@ impl PackRequests {
     }
 
     /// Returns whether `proof` answers one of these requests.
-    pub fn handle_proof(&mut self, connection: ConnectionId, id: u64, proof: &Proof) -> bool {
+    pub fn handle_proof(
+        &mut self,
+        context: &Context,
+        connection: ConnectionId,
+        id: u64,
+        proof: &Proof,
+    ) -> bool {
         let is_sender = |_: &u64, request: &mut Request| request.connection == connection;
         let Some((_, request)) = self.requests.extract_if(id..=id, is_sender).next() else {
             return false;
         };
         if let Some(answers) = self.answers.get_mut(&request.candidate) {
-            let pack_ids = (proof.iter_entries())
-                .map(|(position, entry)| (position.into(), decode_pack_id(entry)));
-            (answers.pack_ids)
-                .extend(pack_ids.filter(|(source, _)| request.sources.contains(source)));
+            let pack_dates_ms = (proof.iter_entries())
+                .map(|(position, entry)| (position.into(), decode_pack_date_ms(context, entry)));
+            (answers.pack_dates_ms)
+                .extend(pack_dates_ms.filter(|(source, _)| request.sources.contains(source)));
             answers.open_request_count -= 1;
         }
         true
@@ -337,7 +311,7 @@ impl PackRequests {
 
 impl Decider {
     /// Takes the answer to a [`Signal::PacksRequested`].
-    pub fn handle_packs(&mut self, id: RequestId, copies: Vec<(Fact, Option<u32>)>) {
+    pub fn handle_packs(&mut self, id: RequestId, copies: Vec<(Fact, i64)>) {
         let requests = &mut self.pack_requests;
         if let Some(candidate) = requests.open_copy_requests.remove(&id)
             && let Some(request) = requests.copy_requests.get_mut(&candidate)

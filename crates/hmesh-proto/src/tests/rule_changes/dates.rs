@@ -290,32 +290,53 @@ fn an_unknown_kind_is_a_later_version_and_an_unknown_attribute_is_ignored() {
 }
 
 #[test]
-fn a_decider_awaits_the_pack_of_old_events_and_takes_them_for_new_if_it_never_arrives() {
+fn old_events_are_retroactive_although_their_pack_never_reaches_the_decider() {
     let [high, low] = [50, 2].map(|threshold| format_count("count", "login", threshold));
-    for (delay_ms, is_retroactive) in [(5000, true), (i64::MAX, false)] {
+    for is_event_late in [false, true] {
         let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
         fleet.publish_documents(&[LOGIN, &high]);
         fleet.network.isolated = [1].into();
-        fleet.publish_documents_at(1, &[LOGIN, &format!("{high} # on board")]);
-        fleet.submit_logins(&[0, 1], "user");
+        let earlier_ms = fleet.now.unix_ms - 1000;
+        fleet.publish_documents_at(1, &[LOGIN, &format_count("count", "login", 40)]);
+        let time_ms = if is_event_late {
+            earlier_ms
+        } else {
+            fleet.now.unix_ms
+        };
+        for host in [0, 1] {
+            fleet.submit_login(host, "user", time_ms, &format!("machine-{host}"));
+        }
+        fleet.run_for(1000);
         fleet.publish_documents(&[LOGIN, &low]);
-        let is_blocked = std::rc::Rc::new(std::cell::Cell::new(true));
-        let is_still_blocked = is_blocked.clone();
-        fleet.add_filter(1, move |_, payload| {
-            use crate::wire::ControlMessage::Fragment;
-            !(is_still_blocked.get()
-                && matches!(payload, Payload::Message(Message::Control(Fragment { .. }))))
-        });
+        drop_packs_of(&mut fleet, 1);
         fleet.network.isolated.clear();
-        let site = fleet.get_identity(1).site;
-        fleet.run_until(REPAIR_MS, |fleet| {
-            !(fleet.get_mesh(0).context.logs)
-                .select_held(site, |log| log.stream.is_evidence())
-                .is_empty()
-        });
-        fleet.run_for(delay_ms.min(REPAIR_MS));
-        is_blocked.set(delay_ms > REPAIR_MS);
         fleet.assert_alerts(REPAIR_MS, &["count user"]);
-        assert_eq!(fleet.collect_alerts()[0].retroactive, is_retroactive);
+        assert!(
+            fleet.collect_alerts()[0].retroactive,
+            "is_event_late: {is_event_late}"
+        );
     }
+}
+
+#[test]
+fn late_events_are_live_although_the_decider_lacks_their_pack() {
+    let [high, low] = [50, 2].map(|threshold| format_count("count", "login", threshold));
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+    fleet.publish_documents(&[LOGIN, &high]);
+    let time_ms = fleet.now.unix_ms - 1000;
+    fleet.submit_login(0, "user", time_ms, "machine-0");
+    fleet.publish_documents(&[LOGIN, &low]);
+    drop_packs_of(&mut fleet, 1);
+    fleet.publish_documents_at(1, &[LOGIN, &format!("{low} # on board")]);
+    fleet.submit_login(1, "user", time_ms, "machine-1");
+    fleet.assert_alerts(TIMELY_MS, &["count user"]);
+    assert!(!fleet.collect_alerts()[0].retroactive);
+}
+
+/// From now on, `host` sends no control record.
+fn drop_packs_of(fleet: &mut Fleet, host: usize) {
+    use crate::wire::ControlMessage::Fragment;
+    fleet.add_filter(host, |_, payload| {
+        !matches!(payload, Payload::Message(Message::Control(Fragment { .. })))
+    });
 }

@@ -24,7 +24,7 @@ use super::gaps::GapCause;
 use super::mask::build_mask;
 use super::prover::{Proving, request_proofs};
 use super::repeats::poll_surplus_exclusion;
-use super::rule_changes::{MAX_READ_FACTS, decode_pack_id, select_sources};
+use super::rule_changes::{MAX_READ_FACTS, read_pack_dates, select_sources};
 use super::search::{classify_sources, collect_gaps};
 use super::steps::Parts;
 use super::waits::{Decision, Sources, compute_rank_wait_ms, decide_or_wait};
@@ -184,14 +184,10 @@ fn classify_timing(parts: &mut Parts<'_>, episode: &Episode, time_ms: i64) -> Op
     };
     let facts =
         (parts.replicas.get_engine(&context.identity.site)?).load_facts(key, times, MAX_READ_FACTS);
-    let pack_dates_ms = select_sources(&facts).into_iter().filter_map(|source| {
-        let pack_id = decode_pack_id(&context.logs.read_entry(source.into())?);
-        Some((source, context.publications.get_pack_date_ms(pack_id)))
-    });
     let evidence = EpisodeEvidence {
         is_truncated: facts.len() >= MAX_READ_FACTS,
         facts: &facts,
-        pack_dates_ms: &pack_dates_ms.collect(),
+        pack_dates_ms: &read_pack_dates(context, select_sources(&facts)),
     };
     Some(versions.classify_finding(key, time_ms, &evidence))
         .filter(|timing| *timing != Timing::OutOfScope)

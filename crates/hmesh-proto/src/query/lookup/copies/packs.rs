@@ -6,7 +6,7 @@ use hmesh_correlate::Fact;
 use super::check::verify_copies;
 use super::task::{MAX_WITNESS_EVENTS, Task};
 use super::{Client, CopyFinder, CopyParts};
-use crate::context::{Context, Signal, get_pack_id};
+use crate::context::{Context, Signal};
 use crate::log::Coverage;
 
 /// Two satellite round trips, and the hops ashore.
@@ -43,6 +43,9 @@ impl CopyFinder {
 /// Passes the authentic copies in the answer of `task` to the decider.
 pub fn report_packs(context: &mut Context, request: RequestId, task: &Task) {
     let copies = verify_copies(context, &task.rule, &task.query, &task.answer).into_iter();
-    let packs = copies.map(|copy| (copy.fact, get_pack_id(copy.observation.as_deref())));
-    (context.signals).push_back(Signal::PacksFound(request, packs.collect()));
+    let dated_copies = Vec::from_iter(copies.map(|copy| {
+        let date_ms = (context.publications).get_pack_date_ms(copy.observation.as_deref());
+        (copy.fact, date_ms)
+    }));
+    (context.signals).push_back(Signal::PacksFound(request, dated_copies));
 }
