@@ -103,6 +103,8 @@ impl Mesh {
         self.evidence_repair.restart_comparison();
         self.replicas.exclude_revoked_evidence(&self.context);
         self.feed_server.handle_revocation();
+        // It has ignored the watches of decided episodes.
+        self.preview_sender.end_preview(&mut self.context);
         // Listed alerts are reported again, to mark those of a revoked decider or source.
         if self.context.clock_ms > 0 {
             self.replicas.verdicts.forget_reports();

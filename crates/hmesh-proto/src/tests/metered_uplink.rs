@@ -92,3 +92,24 @@ fn the_count_of_the_day_survives_a_failover_a_lost_disk_and_a_restart_of_all_nod
     assert_eq!(count_uploaded_entries(&mut fleet), 0);
     assert_eq!(read_console(&mut fleet), (BUDGET_BYTES, 100));
 }
+
+#[test]
+fn a_void_verdict_on_board_does_not_keep_the_episode_s_facts_from_the_ring() {
+    let mut fleet = start_fleet();
+    let gateway = find_gateway(&mut fleet, VESSEL);
+    fleet.apply_input(gateway, |mesh, _| mesh.record_wan_bytes(BUDGET_BYTES));
+    fleet.run_for(1000);
+    let revoked = VESSEL.into_iter().find(|host| *host != gateway).unwrap();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_observations(revoked, &build_named_events(&key, Some("first"), 0..1));
+    fleet.submit_observations(gateway, &build_named_events(&key, Some("second"), 1..3));
+    fleet.expect_alert(&key, TIMELY_MS);
+    let command = super::revocation::build_revocation(fleet.get_identity(revoked), false);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_observations(PORT_NODE, &build_named_events(&key, Some("third"), 3..4));
+    fleet.run_until(TIMELY_MS, |fleet| {
+        let alerts = fleet.list_alerts(fleet.console, &key);
+        alerts.iter().any(|alert| alert.verified && !alert.revoked)
+    });
+}

@@ -37,6 +37,8 @@ struct DeferredProof {
     positions: Vec<Position>,
     /// Whether positions that are not held have been requested from a gateway.
     awaits_chunks: bool,
+    /// The positions that a gateway is known to have.
+    announced: Vec<Position>,
     /// The positions whose heads were requested for this proof.
     requested_heads: Vec<Position>,
     received_ms: i64,
@@ -161,6 +163,9 @@ impl ProofServer {
                     connection,
                     id,
                     awaits_chunks,
+                    announced: (positions.iter().copied())
+                        .filter(|position| awaits_chunks && previews.is_announced(*position))
+                        .collect(),
                     positions,
                     requested_heads: unsigned,
                     received_ms: context.clock_ms,
@@ -223,7 +228,7 @@ impl ProofServer {
 
     /// Answers the requests whose heads have arrived or whose time is up.
     ///
-    /// One whose chunks are still in transit gets no answer. The owner then repeats it, whereas after a
+    /// One whose announced chunks are still in transit gets no answer. The owner then repeats it, whereas after a
     /// partial proof it would choose other facts, and so request further chunks.
     pub fn answer_proof_requests(&mut self, context: &mut Context, replicas: &Replicas) {
         self.deferred_proofs.retain_mut(|request| {
@@ -234,7 +239,9 @@ impl ProofServer {
                 && (lacks_chunks || positions.any(|position| context.logs.is_unsigned(position)));
             if is_waiting {
                 request.repeat_head_request(context, replicas);
-            } else if !lacks_chunks {
+            } else if (request.announced.iter())
+                .all(|position| context.logs.held.contains(*position))
+            {
                 send_proof(
                     context,
                     replicas,

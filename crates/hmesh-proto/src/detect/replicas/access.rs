@@ -1,7 +1,7 @@
 //! What other parts may read and change of the replicas.
 
 use hmesh_api::ConnectionId;
-use hmesh_correlate::Engine;
+use hmesh_correlate::{Engine, Episode};
 use hmesh_identity::SiteId;
 
 use super::{MIN_DEFERRED_AGE_MS, Replica, Replicas};
@@ -19,6 +19,11 @@ impl Replicas {
 
     pub fn get_engine(&mut self, site: &SiteId) -> Option<&mut Engine> {
         Some(&mut self.sites.get_mut(site)?.engine)
+    }
+
+    /// Whether this node has checked or written a verdict of `episode` that a console will accept.
+    pub fn is_marked_decided(&self, site: SiteId, episode: &Episode) -> bool {
+        (self.sites.get(&site)).is_some_and(|replica| replica.engine.is_marked_decided(episode))
     }
 
     pub fn iter_replicas(&self) -> impl Iterator<Item = (&SiteId, &Replica)> + Clone {

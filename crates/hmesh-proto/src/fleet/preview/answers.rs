@@ -57,10 +57,11 @@ fn get_batch_length(priority: Priority) -> usize {
     }
 }
 
+/// A logged verdict does not suffice, because it may be void.
 fn is_decided(context: &Context, replicas: &Replicas, selector: &KeySelector) -> bool {
     (context.rules.get_rule(selector.key.rule)).is_none_or(|rule| {
         let episode = rule.get_episode(&selector.key, selector.times_ms.end - 1);
-        !replicas.verdicts.find_logged(&episode).is_empty()
+        replicas.is_marked_decided(context.identity.site, &episode)
     })
 }
 

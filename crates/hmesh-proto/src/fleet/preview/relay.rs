@@ -14,7 +14,7 @@ use super::{MAX_WATCHES, hash_counters};
 use crate::context::Context;
 use crate::fleet::summaries::SummaryServer;
 use crate::link::{Links, SubscriptionKey, get_site_keys};
-use crate::log::Position;
+use crate::log::{LogId, Position};
 use crate::routing::find_mirrors;
 use crate::site::replication::Replicator;
 use crate::wire::{
@@ -30,6 +30,7 @@ const MAX_STORED_BATCHES: usize = 1024;
 const MAX_STORED_FACTS: usize = 1 << 19;
 /// A recipient that falls this far behind starts again.
 const MAX_QUEUED_ITEMS: usize = 1 << 16;
+const MAX_ANNOUNCED_LOGS: usize = 1 << 16;
 const MAX_DEFAULTS: usize = 4096;
 const WATCHES_PER_MESSAGE: usize = 32;
 const ITEMS_PER_SLICE: usize = 64;
@@ -76,6 +77,8 @@ struct RelayedPreview {
     defaults: PreviewDefaults,
     keys: BTreeMap<Key, WatchedKey>,
     stored_fact_count: usize,
+    /// The highest sequence number of each log among the facts, up to which the gateway has that log.
+    last_sequences: BTreeMap<LogId, u64>,
     watch_count: usize,
     last_watch_id: u64,
     /// The watches that the gateway has yet to get, by [`Priority`].
@@ -172,6 +175,13 @@ impl RelayedPreview {
         if self.stored_fact_count > MAX_STORED_FACTS {
             (self.keys.values_mut()).for_each(|watched| watched.pages.clear());
             self.stored_fact_count = 0;
+        }
+        for Position { log, sequence } in facts.iter().map(|fact| fact.source.into()) {
+            if self.last_sequences.len() >= MAX_ANNOUNCED_LOGS {
+                self.last_sequences.clear();
+            }
+            let last_sequence = self.last_sequences.entry(log).or_default();
+            *last_sequence = sequence.max(*last_sequence);
         }
         for facts in facts.chunk_by(|left, right| left.contribution.key == right.contribution.key) {
             let Some(watched) = self.keys.get_mut(&facts[0].contribution.key) else {
@@ -463,6 +473,13 @@ impl PreviewRelay {
             let request = PreviewRequest::Chunks(chunks.clone());
             (context.links).send(upstream, Message::PreviewRequest(site, id, request));
             true
+        })
+    }
+
+    /// Whether a present preview shows that its gateway has `position`. The entries of an earlier one may be lost.
+    pub fn is_announced(&self, position: Position) -> bool {
+        (self.previews.range(get_preview_keys(position.log.site))).any(|(_, preview)| {
+            preview.last_sequences.get(&position.log) >= Some(&position.sequence)
         })
     }
 

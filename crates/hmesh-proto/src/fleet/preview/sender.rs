@@ -382,7 +382,12 @@ impl PreviewSender {
         uplink: Option<ConnectionId>,
     ) {
         replicator.set_preview_link(self.preview.as_ref().map(|preview| preview.connection));
-        let find_waiting = |connection| replicator.find_waiting_evidence(context, connection);
+        let find_waiting = |connection| {
+            let mut waiting = replicator.find_waiting_evidence(context, connection)?;
+            // An owner cannot tell that such a fact is revoked, and would await its proof.
+            waiting.subtract(&context.logs.revoked);
+            Some(waiting)
+        };
         // A stalled uplink may continue, and then needs nothing again.
         let connection = uplink.or(self.preview.as_ref().map(|preview| preview.connection));
         let Some((connection, waiting)) = connection.zip(connection.and_then(find_waiting)) else {
