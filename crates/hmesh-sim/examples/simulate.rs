@@ -42,6 +42,9 @@ struct Arguments {
     /// The features to omit, comma-separated
     #[arg(long, value_enum, value_delimiter = ',')]
     without: Vec<Feature>,
+    /// Skips the seeds that do not use all of these features, comma-separated
+    #[arg(long, value_enum, value_delimiter = ',')]
+    with: Vec<Feature>,
     /// Adds the rules with `evidence-of` to every pack
     #[arg(long)]
     followers: bool,
@@ -53,7 +56,7 @@ struct Arguments {
     seed: u64,
     /// The number of seeds
     #[arg(long, default_value_t = 1)]
-    count: u64,
+    count: usize,
     /// The virtual duration [default: 336 for vessel-outage, 24 for churn]
     #[arg(long, value_parser = clap::value_parser!(i64).range(1..=336))]
     hours: Option<i64>,
@@ -200,7 +203,11 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Report {
 fn main() -> ExitCode {
     let mut arguments = Arguments::parse();
     (arguments.features).retain(|feature| !arguments.without.contains(feature));
-    let seeds = arguments.seed..arguments.seed + arguments.count;
+    let has_features =
+        |seed: &u64| (arguments.with.iter()).all(|feature| feature.is_used_by(*seed));
+    let seeds = (arguments.seed..)
+        .filter(has_features)
+        .take(arguments.count);
     let reports: Vec<Report> = seeds
         .par_bridge()
         .map(|seed| run_seed(&arguments, seed))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hmesh_correlate::{Extractor, ObservationOrigin, RuleSet};
+use hmesh_correlate::{Extractor, Fact, Observation, ObservationOrigin, RuleSet};
 use hmesh_event::MAX_FUTURE_MS;
 use hmesh_identity::Uplink;
 use hmesh_proto::{Output, SubmitError, VerdictOutcome};
@@ -43,6 +43,22 @@ enum WorldEvent {
     SyncCompletion(HostIndex),
     /// The console's alert store commits.
     Commit,
+}
+
+/// Logs the ids of the episodes of `observations`, which the deciders' log lines use. Site-local keys get wrong ones.
+fn log_episode_ids(rules: &RuleSet, observations: &[Observation]) {
+    let mut facts = Vec::new();
+    for observation in observations {
+        rules.derive_facts(observation, &Default::default(), &mut facts);
+    }
+    for Fact { contribution, .. } in facts {
+        let (key, time_ms) = (&contribution.key, contribution.time_ms);
+        if let Some(rule) = rules.get_rule(key.rule) {
+            let alert_id = hex::encode(rule.get_episode(key, time_ms).get_id());
+            let entity = rule.describe_entity(key);
+            tracing::debug!(alert_id, ?entity, time_ms = time_ms - EPOCH_MS, "event");
+        }
+    }
 }
 
 pub struct World<'a> {
@@ -419,10 +435,13 @@ impl<'a> World<'a> {
                     now.unix_ms - process.retention_ms..=now.unix_ms + MAX_FUTURE_MS;
                 (submission.events)
                     .retain(|event| valid_times_ms.contains(&(EPOCH_MS + event.time_ms)));
-                let mut extractor = Extractor::new(rules);
+                let mut extractor = Extractor::new(rules.clone());
                 let observations: Vec<_> = (submission.events.iter())
                     .flat_map(|event| event.extract_observations(&mut extractor))
                     .collect();
+                if tracing::enabled!(tracing::Level::DEBUG) {
+                    log_episode_ids(&rules, &observations);
+                }
                 match mesh.submit_observations(now, &observations) {
                     Ok(id) => drop(
                         process

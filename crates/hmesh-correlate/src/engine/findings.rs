@@ -43,9 +43,16 @@ impl Engine {
         let witness = ready!(self.poll_plan_witness(plan, episode, search, classify));
         if witness.is_none() {
             // The condition held only with ignored facts, so the same source may yet meet it.
-            self.get_watch(episode).shortfall = Default::default();
+            self.reopen_finding(episode);
         }
         Poll::Ready(witness)
+    }
+
+    /// Makes the next fact of `episode` cause another search, even if it is of the same source.
+    pub fn reopen_finding(&mut self, episode: &Episode) {
+        if self.find_bounds(episode).is_some() {
+            self.get_watch(episode).shortfall = Default::default();
+        }
     }
 
     /// Queues `episode` for [`Self::poll_finding_candidate`] if the last search of `partials` says so.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_oracle::{Episode, RequiredEpisode};
+use hmesh_proto::Alert;
 
 use super::complete::may_expire_unlisted;
 use super::connectivity::find_healthy_end_ms;
@@ -15,7 +16,7 @@ use crate::workload::{
     EPOCH_MS, Entity, describe_episode, get_identity, get_rule_kind, parse_episode,
     parse_versioned_episode,
 };
-use crate::{HostIndex, RuleKind};
+use crate::{HostIndex, PackChange, RuleKind};
 
 /// The promised 99th percentile of the latency. Without a fault, every finding must meet it.
 const FINDING_LATENCY_MS: i64 = 10_000;
@@ -24,6 +25,27 @@ const BACKLOG_MS: i64 = 30_000;
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     [list_false(run), list_misreported(run), list_missed(run)].concat()
+}
+
+/// Whether one of the sources of `finding` was sent all listed events, and nodes matched the key under different
+/// packs. The proof then needs the copies that matched further detection rules.
+fn may_need_copies(run: &Run, finding: &Alert, episode: &Episode<Entity>) -> bool {
+    let key = (get_rule_kind(episode.rule), episode.entity.0);
+    let submissions = (run.iter_submissions(key)).map(|index| &run.history.submissions[index]);
+    let has_all_events = |source: HostIndex| {
+        finding.evidence.iter().all(|item| {
+            (submissions
+                .clone()
+                .filter(|submission| submission.host == source))
+            .flat_map(|submission| &submission.events)
+            .any(|event| event.get_key() == key && EPOCH_MS + event.time_ms == item.time.0)
+        })
+    };
+    let versions = (submissions.clone())
+        .map(|submission| submission.pack.has_change(PackChange::BroadenDetection));
+    BTreeSet::from_iter(versions).len() > 1
+        && (finding.sources.iter())
+            .any(|name| run.topology.find_host(name).is_some_and(has_all_events))
 }
 
 /// Each finding must meet the condition, with the evidence of one node.
@@ -40,6 +62,7 @@ fn list_false(run: &Run) -> Vec<String> {
         (oracle.check_alert(&claims, |_| false)).map_err(|violation| violation.to_string())?;
         match finding.sources.len() {
             1 => Ok(()),
+            _ if may_need_copies(run, finding, &claims.episode) => Ok(()),
             _ => Err(format!("it has the sources {:?}", finding.sources)),
         }
     };

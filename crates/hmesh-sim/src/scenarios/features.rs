@@ -128,6 +128,11 @@ impl Feature {
         &Self::list_all()[..Feature::Leaves as usize]
     }
 
+    /// Whether `seed` uses this feature, unless that is omitted.
+    pub fn is_used_by(self, seed: u64) -> bool {
+        self.draw_use(seed, &[self]).is_some()
+    }
+
     /// Returns the random numbers of this feature, if it is in `features` and `seed` uses it.
     pub(super) fn draw_use(self, seed: u64, features: &[Feature]) -> Option<ChaCha8Rng> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

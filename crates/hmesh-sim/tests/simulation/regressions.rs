@@ -2,23 +2,26 @@
 
 use hmesh_sim::scenarios::{Feature, generate_random};
 use hmesh_sim::{
-    Action, CutDirection, Event, Fault, HostFault, HostIndex, RuleKind, Scenario, Target, Topology,
-    run_scenario,
+    Action, Crash, CutDirection, DiskReplacement, Event, EventHost, Fault, HostFault, HostIndex,
+    RuleKind, Scenario, Target, Topology, run_scenario,
 };
+
+fn build_event(id: u64) -> Event {
+    Event {
+        rule: RuleKind::EventCount,
+        entity: 1,
+        time_ms: 0,
+        id,
+        step: 0,
+        value: 0,
+        host: Default::default(),
+    }
+}
 
 /// Sends five events of time 0, which together are exactly one episode, each to one of `nodes`.
 fn send_episode(scenario: &mut Scenario, sent_ms: i64, nodes: [HostIndex; 5]) {
     for (id, node) in (0..).zip(nodes) {
-        let event = Event {
-            rule: RuleKind::EventCount,
-            entity: 1,
-            time_ms: 0,
-            id,
-            step: 0,
-            value: 0,
-            host: Default::default(),
-        };
-        (scenario.actions).push((sent_ms, Action::Send(node, vec![event])));
+        (scenario.actions).push((sent_ms, Action::Send(node, vec![build_event(id)])));
     }
 }
 
@@ -118,4 +121,38 @@ fn a_saturated_port_is_awaited_while_its_links_reconnect() {
     let mut violations = run_scenario(&scenario).violations;
     violations.retain(|violation| violation.promise == "P1");
     assert_eq!(violations, []);
+}
+
+/// The owner has the facts of 12 events from a preview, whose entries are then lost with the vessel's disk.
+#[test]
+fn the_lost_entries_of_a_preview_do_not_block_a_witness_without_them() {
+    let mut scenario = Scenario::new(0, Topology::new(&[1], &[1]));
+    scenario.topology.metered_vessels.insert(1);
+    let lost_events = (100..112).map(build_event).collect();
+    (scenario.actions).push((12_000, Action::Send(1, lost_events)));
+    let crash = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty));
+    scenario.add_fault(25_000, 1000, Fault::Host(Target::Host(1), crash));
+    send_episode(&mut scenario, 45_000, [1, 1, 1, 1, 0]);
+    assert_eq!(run_scenario(&scenario).violations, []);
+}
+
+/// Node 0 has all five lines without a host, and node 1 has four of them with a declared one.
+#[test]
+fn declared_copies_of_some_events_hide_no_finding() {
+    let mut scenario = Scenario::new(0, Topology::new(&[2], &[]));
+    for (node, ids, host) in [
+        (0, 0..5, EventHost::Missing),
+        (1, 1..5, EventHost::Declared(0)),
+    ] {
+        let events = ids.map(|id| Event {
+            host,
+            ..build_event(id)
+        });
+        (scenario.actions).push((
+            12_000 + 100 * node as i64,
+            Action::Send(node, events.collect()),
+        ));
+    }
+    let report = run_scenario(&scenario);
+    assert_eq!((report.violations, report.finding_count), (vec![], 1));
 }

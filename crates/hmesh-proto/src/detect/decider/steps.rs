@@ -330,7 +330,14 @@ impl Decider {
                 let due_ms = clock_ms + PACK_POLL_MS;
                 return self.schedule_retry(key, WaitReason::PackDates, clock_ms, due_ms);
             }
-            Poll::Ready(Timing::OutOfScope) => return None,
+            Poll::Ready(Timing::OutOfScope) => {
+                let alert_id = hex::encode(episode.get_id());
+                tracing::debug!(
+                    alert_id,
+                    "the episode is out of the scope of its rule's change"
+                );
+                return None;
+            }
             Poll::Ready(timing) => timing,
         };
         let remaining_ms = (wait_ms - candidate.served_wait_ms).max(0);

@@ -535,3 +535,24 @@ fn a_new_rule_of_release_0_2_raises_its_retained_episodes_as_retroactive() {
     fleet.assert_alerts(REPAIR_MS, &["new old", "new recent"]);
     assert!(fleet.collect_alerts().iter().all(|alert| alert.retroactive));
 }
+
+#[test]
+fn an_old_finding_is_listed_when_one_of_its_events_first_arrives_after_the_change() {
+    let [high, low] = [50, 2].map(|threshold| {
+        format_count("count", "login", threshold).replace("{type", "{single-source: finding, type")
+    });
+    let mut fleet = start_fleet(&[LOGIN, &high]);
+    let time_ms = (fleet.now.unix_ms / (6 * HOUR_MS) - 8) * 6 * HOUR_MS;
+    let has_finding = |fleet: &mut Fleet| {
+        (fleet.hosts[fleet.console].outcomes.values())
+            .any(|outcome| matches!(outcome, VerdictOutcome::Finding { .. }))
+    };
+    fleet.submit_dated_logins(&[0, 0], "user", time_ms);
+    fleet.publish_documents(&[LOGIN, &low]);
+    // Sending an event again causes no live finding, but a search.
+    fleet.submit_dated_logins(&[0], "user", time_ms);
+    fleet.run_for(REPAIR_MS);
+    assert!(!has_finding(&mut fleet));
+    fleet.submit_dated_logins(&[0], "user", time_ms + 1000);
+    fleet.run_until(REPAIR_MS, has_finding);
+}

@@ -7,11 +7,13 @@
 
 mod queue;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 
 use hmesh_correlate::{
-    Episode, EpisodeEvidence, Fact, FactUse, Finding, Rule, ScoreQuery, Source, Timing, Witness,
+    Episode, EpisodeEvidence, Fact, FactUse, Finding, Key, Rule, ScoreQuery, Source, Timing,
+    Witness,
 };
 use hmesh_verdict::toggle_finding_key;
 
@@ -40,8 +42,8 @@ const RETRY_LIMITS_MS: (i64, i64) = (500, 30_000);
 
 /// Why a step has written no finding.
 enum Stop {
-    /// None is needed, or other nodes decide.
-    End,
+    /// None is needed, or other nodes decide. The text is for the log.
+    End(&'static str),
     WaitUntil(i64),
     /// The condition holds only with evidence that does not count now.
     Masked,
@@ -86,9 +88,10 @@ fn check_alert(
     episode: &Episode,
     candidate: &mut FindingCandidate,
 ) -> Result<(), Stop> {
-    let engine = (parts.replicas.get_engine(&parts.context.identity.site)).ok_or(Stop::End)?;
+    let engine = (parts.replicas.get_engine(&parts.context.identity.site))
+        .ok_or(Stop::End("the site has no index"))?;
     if engine.is_marked_decided(episode) {
-        return Err(Stop::End);
+        return Err(Stop::End("it has an alert"));
     }
     let mut check = candidate.alert_check.take().unwrap_or_default();
     match poll_decided(
@@ -99,7 +102,7 @@ fn check_alert(
         &mut check,
     ) {
         Poll::Ready(false) => Ok(()),
-        Poll::Ready(true) => Err(Stop::End),
+        Poll::Ready(true) => Err(Stop::End("it has an alert")),
         Poll::Pending => {
             candidate.alert_check = Some(check);
             Err(Stop::WaitUntil(parts.context.clock_ms))
@@ -114,7 +117,8 @@ fn search_witness(
     candidate: &mut FindingCandidate,
 ) -> Result<Witness, Stop> {
     let context = &*parts.context;
-    let engine = (parts.replicas.get_engine(&context.identity.site)).ok_or(Stop::End)?;
+    let engine = (parts.replicas.get_engine(&context.identity.site))
+        .ok_or(Stop::End("the site has no index"))?;
     let mask = build_mask(context, Tier::Site);
     // The earlier slices of a search may have had masked facts.
     let mut may_be_masked = candidate.search.is_some();
@@ -140,10 +144,27 @@ fn search_witness(
             } else if may_be_masked {
                 Err(Stop::Masked)
             } else {
-                Err(Stop::End)
+                Err(Stop::End("it has no witness"))
             }
         }
     }
+}
+
+/// Omits the copies of other nodes from `witness`, unless the condition needs them.
+fn select_single_node(rule: &Rule, key: &Key, witness: Witness) -> Witness {
+    let nodes = BTreeSet::from_iter(witness.facts.iter().map(|fact| fact.source.node));
+    let restrict_witness = |node: &u64| {
+        let (time_ms, mut facts) = (witness.time_ms, witness.facts.clone());
+        facts.retain(|fact| fact.source.node == *node);
+        let score = rule.to_finding_rule().evaluate_at(key, time_ms, &facts)?;
+        Some(Witness {
+            time_ms,
+            score,
+            facts,
+        })
+    };
+    let restricted = (nodes.len() > 1).then(|| nodes.iter().find_map(restrict_witness));
+    restricted.flatten().unwrap_or(witness)
 }
 
 /// Waits while the index is known to lack evidence of the time of an old `witness`, or leaves that time to the
@@ -170,7 +191,7 @@ fn check_gaps(
     match decide_or_wait(&Sources::InGaps(causes), timers, clock_ms) {
         Decision::Decide => Ok(()),
         Decision::WaitUntil(..) => Err(schedule_retry(candidate, clock_ms)),
-        Decision::Abandon(_) => Err(Stop::End),
+        Decision::Abandon(_) => Err(Stop::End("its witness is in a gap")),
     }
 }
 
@@ -189,8 +210,13 @@ fn classify_timing(parts: &mut Parts<'_>, episode: &Episode, time_ms: i64) -> Op
         facts: &facts,
         pack_dates_ms: &read_pack_dates(context, select_sources(&facts)),
     };
-    Some(versions.classify_finding(key, time_ms, &evidence))
-        .filter(|timing| *timing != Timing::OutOfScope)
+    let timing = versions.classify_finding(key, time_ms, &evidence);
+    if timing == Timing::OutOfScope {
+        // A late event can bring it into scope.
+        (parts.replicas.get_engine(&context.identity.site)?).reopen_finding(episode);
+        return None;
+    }
+    Some(timing)
 }
 
 impl Decider {
@@ -210,7 +236,10 @@ impl Decider {
             let key = (Tier::Site, episode);
             match self.prove_finding(parts, &key, &mut candidate) {
                 Ok(proving) => self.write_finding(parts, &key, proving),
-                Err(Stop::End) => {}
+                Err(Stop::End(reason)) => {
+                    let alert_id = hex::encode(key.1.get_id());
+                    tracing::debug!(alert_id, reason, "a finding candidate has ended");
+                }
                 Err(Stop::WaitUntil(due_ms)) => {
                     self.findings.put_candidate(key.1, candidate, Some(due_ms))
                 }
@@ -231,12 +260,12 @@ impl Decider {
         let (rules, clock_ms) = (&parts.context.rules, parts.context.clock_ms);
         let rule: Arc<Rule> = (rules.get_rule(episode.key.rule).cloned())
             .filter(|rule| rules.has_findings(rule.id()))
-            .ok_or(Stop::End)?;
+            .ok_or(Stop::End("its rule has no findings"))?;
         self.await_storm_turn(parts, episode, candidate)?;
         check_alert(parts, episode, candidate)?;
         if has_logged_finding(parts, episode) {
             self.findings.record_decision(episode);
-            return Err(Stop::End);
+            return Err(Stop::End("it is logged"));
         }
         let mut proving = match candidate.proving.take() {
             Some(proving) if proving.is_visible(parts.context, Tier::Site) => proving,
@@ -266,13 +295,15 @@ impl Decider {
         let witness = search_witness(parts, episode, candidate)?;
         // The episode's next search reports it again, if further copies leave it one source.
         if (rule.evaluate_at(&episode.key, witness.time_ms, &witness.facts)).is_some() {
-            return Err(Stop::End);
+            return Err(Stop::End("its witness has two sources"));
         }
+        let witness = select_single_node(&rule, &episode.key, witness);
         check_gaps(parts, key, candidate, (&rule, &witness))?;
         if let Some(due_ms) = find_entry_wait_ms(parts, &mut candidate.common, &witness) {
             return Err(Stop::WaitUntil(due_ms));
         }
-        let timing = classify_timing(parts, episode, witness.time_ms).ok_or(Stop::End)?;
+        let timing = classify_timing(parts, episode, witness.time_ms)
+            .ok_or(Stop::End("it is out of scope"))?;
         let mut proving = Proving::new(rule, witness, timing, parts.context);
         request_proofs(
             parts.context,
