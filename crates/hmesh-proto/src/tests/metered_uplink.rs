@@ -113,3 +113,31 @@ fn a_void_verdict_on_board_does_not_keep_the_episode_s_facts_from_the_ring() {
         alerts.iter().any(|alert| alert.verified && !alert.revoked)
     });
 }
+
+/// A mirror is left in the same state if each end overtakes the records of its preview.
+#[test]
+fn previews_whose_end_a_mirror_has_missed_do_not_displace_the_present_one() {
+    use crate::wire::{PreviewReply, PreviewUpdate};
+    let mut fleet = start_fleet();
+    let gateway = find_gateway(&mut fleet, VESSEL);
+    fleet.apply_input(gateway, |mesh, _| mesh.record_wan_bytes(BUDGET_BYTES));
+    fleet.add_filter(gateway, |_, payload| {
+        !matches!(
+            payload,
+            Payload::Message(Message::PreviewReply(
+                ..,
+                PreviewReply::Update(_, PreviewUpdate::End)
+            ))
+        )
+    });
+    for _ in 0..5 {
+        fleet.run_for(1500);
+        fleet.apply_input(gateway, |mesh, _| {
+            mesh.preview_sender.end_preview(&mut mesh.context)
+        });
+    }
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(PORT_NODE, &key, 0..1);
+    fleet.submit_events(gateway, &key, 1..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+}

@@ -73,6 +73,7 @@ struct WatchedKey {
 #[derive(Default)]
 struct RelayedPreview {
     counters_hash: u16,
+    opened_ms: i64,
     batches: VecDeque<Arc<Vec<u8>>>,
     defaults: PreviewDefaults,
     keys: BTreeMap<Key, WatchedKey>,
@@ -304,6 +305,8 @@ impl RelayedPreview {
 #[derive(Default)]
 pub struct PreviewRelay {
     previews: BTreeMap<PreviewKey, RelayedPreview>,
+    /// The highest id on each uplink. A gateway has one preview at a time, whose end can overtake its records.
+    last_ids: BTreeMap<SubscriptionKey, u64>,
 }
 
 fn get_preview_keys(site: SiteId) -> std::ops::RangeInclusive<PreviewKey> {
@@ -340,9 +343,20 @@ impl PreviewRelay {
         &mut self,
         context: &mut Context,
         replicator: &Replicator,
-        key @ (site, upstream, _): PreviewKey,
+        key @ (site, upstream, id): PreviewKey,
         reply: PreviewReply,
     ) {
+        if get_purpose(replicator, (site, upstream)) == Some(Purpose::Uplink)
+            && matches!(reply, PreviewReply::Update(..))
+            && !self.previews.contains_key(&key)
+        {
+            let last_id = self.last_ids.entry((site, upstream)).or_default();
+            if id <= *last_id {
+                return;
+            }
+            let former_id = std::mem::replace(last_id, id);
+            self.end_preview(&mut context.links, (site, upstream, former_id));
+        }
         if let PreviewReply::Update(counters_hash, update) = &reply
             && *update != PreviewUpdate::End
             && !self.previews.contains_key(&key)
@@ -350,11 +364,18 @@ impl PreviewRelay {
             let purpose = get_purpose(replicator, (site, upstream));
             if !context.directory.is_vessel(site)
                 || !matches!(purpose, Some(Purpose::Uplink | Purpose::Mirror))
-                || self.previews.range(get_preview_keys(site)).count() >= MAX_PREVIEWS
             {
                 return context.count_drop("preview_unsolicited");
             }
-            self.previews.entry(key).or_default().counters_hash = *counters_hash;
+            // A refused preview would not be sent again, and the oldest is the likeliest to have ended.
+            let previews = self.previews.range(get_preview_keys(site));
+            if previews.clone().count() >= MAX_PREVIEWS
+                && let Some((&oldest, _)) = previews.min_by_key(|(_, preview)| preview.opened_ms)
+            {
+                self.end_preview(&mut context.links, oldest);
+            }
+            let preview = self.previews.entry(key).or_default();
+            (preview.counters_hash, preview.opened_ms) = (*counters_hash, context.clock_ms);
             context.request_reconciliation();
         }
         let Some(preview) = self.previews.get_mut(&key) else {
@@ -490,6 +511,7 @@ impl PreviewRelay {
         replicator: &Replicator,
         summaries: &mut SummaryServer,
     ) {
+        (self.last_ids).retain(|key, _| get_purpose(replicator, *key).is_some());
         let is_orphaned = |key: &&PreviewKey| get_purpose(replicator, (key.0, key.1)).is_none();
         for key in Vec::from_iter(self.previews.keys().filter(is_orphaned).copied()) {
             self.end_preview(&mut context.links, key);
