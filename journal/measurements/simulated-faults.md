@@ -23,3 +23,28 @@ Three failures were the simulator's:
 
 Shrinking a scenario in one pass removed little: any removal changes the timing of the rest, so a needless action often looks necessary
 once. Repeating the passes until none succeeds took one seed from about 600 actions to 10.
+
+## Seeds 0 to 1,999 of release 0.3.2
+
+With all features, 14 seeds failed, in 77,446 episodes and 110 virtual hours.
+
+| promise | seeds | cause |
+| --- | --- | --- |
+| P1 | 130, 378, 1878 with `saturation`; 686, 1111 with `copied-bursts` and `slow-roles`; 797 | a copy was a second source by node |
+| P6 | 509, 1031, 1906 | [N170](../bugs/detection/N170-revocation-on-a-vessel-with-a-preview.md), [N171](../bugs/detection/N171-lost-entries-of-a-preview.md), [N174](../bugs/detection/N174-ended-previews-displace-the-present-one.md) |
+| `retroactive` | 339 | [N101](../bugs/detection/N101-unknown-pack-clears-retroactive.md) |
+| findings | 886, 1463 | the check was [too strict](../bugs/detection/N173-declared-copies-hide-a-finding.md). Seed 1463 has the same message and features, and was not traced |
+| P2 | 139, 1739 | a shore link of 256 kbit/s ([N151](../bugs/detection/N151-verdicts-wait-on-a-thin-link.md)). In seed 1739 the console could not connect to that site for over a minute: its dials timed out after about 3 s, apparently in the link's queue, which the model does not bound |
+
+| class | samples | median, ms | p99, ms | maximum, ms |
+| --- | --- | --- | --- | --- |
+| site | 15,031 | 705 | 6,550 | 32,480 |
+| shore | 1,949 | 187 | 4,436 | 37,542 |
+| satellite | 3,406 | 1,078 | 8,696 | 65,663 |
+| near a fault | 13,842 | 739 | 7,416 | 65,663 |
+| withheld | 111 | 840 | 11,825 | 12,577 |
+
+So three classes exceed P2's 5 s. The samples include the alerts by node to which P2 grants 30 s more.
+
+All three missed alerts were on metered vessels, where no backlog follows to repair what a preview omits. Running seeds 339 and 886 again after their fixes showed two missed findings,
+[N172](../bugs/detection/N172-late-event-of-an-old-finding.md) and N173. Any change moves a seed's timing, so each fix has a scripted test, which was run with and without it.
