@@ -21,8 +21,8 @@ A request descends through three scopes, and each step asks only what its own in
 
 | scope | who answers | whom it asks |
 | --- | --- | --- |
-| fleet | an owner of the key | the sites with a node that has every event or is flooded, and those whose facts it has not loaded |
-| site | a holder | the flooded nodes; the witness's nodes that have any flood log; for a new rule, all that have one. A mirror asks the vessel itself while that has a backlog |
+| fleet | an owner of the key | every shore site; the vessels with one of the events, a flood, a lag, or facts that it has not loaded |
+| site | a holder | the flooded nodes; the witness's nodes that have any flood log; for a new rule, all that have one. A mirror asks the vessel itself while that has a backlog, if it is a new mirror, or if the events are not recent |
 | node | the origin | its withheld logs |
 
 A witness of two hosts asks only its own flooded nodes, so an ordinary attack on two hosts sends nothing.

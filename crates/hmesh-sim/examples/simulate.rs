@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use hmesh_sim::scenarios::{
-    Feature, generate_churn, generate_extended, generate_fleet, generate_large, generate_loaded,
-    generate_random, generate_vessel_outage,
+    Feature, generate_churn, generate_copies, generate_extended, generate_fleet, generate_large,
+    generate_loaded, generate_random, generate_vessel_outage,
 };
 use hmesh_sim::{Report, Scenario, TIMELY_MS, Violation, run_scenario, summarize_latencies};
 use rayon::prelude::*;
@@ -23,6 +23,8 @@ enum ScenarioName {
     Large,
     /// The same under about 10,000 events
     Loaded,
+    /// Witnesses by node and their copies, 100 a minute, under faults and overload
+    Copies,
     /// A vessel is cut off while all its nodes restart and a third lose their disks
     VesselOutage,
     /// 5% of the nodes stop each hour
@@ -76,6 +78,7 @@ impl Arguments {
         let scenario = match self.scenario {
             ScenarioName::Random => generate_random(seed, &self.features),
             ScenarioName::Extended => generate_extended(seed, &self.features),
+            ScenarioName::Copies => generate_copies(seed),
             ScenarioName::Fleet => generate_fleet(seed),
             ScenarioName::Large => generate_large(seed, &self.features),
             ScenarioName::Loaded => generate_loaded(seed, &self.features),

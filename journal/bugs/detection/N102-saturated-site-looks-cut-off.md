@@ -1,10 +1,9 @@
 # N102: a request for copies gives up on a saturated site whose link is reconnecting
 - Class: W
-- State: open
+- State: fixed
 - Found by: the simulator: default seeds 3205 and 3353, and `extended` seed 109, on db584bb8
-- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_lagging_shore_site_is_awaited_while_its_links_are_silent`; `crates/hmesh-sim/tests/simulation/regressions.rs`: `a_saturated_port_is_awaited_while_its_links_reconnect`. The remainder has only the seeds below
-- Cost: alerts by node wait up to 20 s if a lagging shore site is then cut off, and up to 4.5 s after the dial of a link that then goes silent
-- Remaining: a copy can count as a second source by node if its original's node stays 45 s late for over 30 s, or is on a lagging vessel whose link is silent at the request's deadline. One failing seed is not traced
+- Test: `crates/hmesh-sim/tests/simulation/false_alerts.rs`; `crates/hmesh-sim/tests/simulation/regressions.rs`: `a_saturated_port_is_awaited_while_its_links_reconnect`; `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_lagging_shore_site_is_awaited_while_its_links_are_silent`, `a_member_that_is_stopped_for_a_second_is_awaited`
+- Cost: alerts by node wait up to 20 s if a lagging shore site is then cut off, and 1.5 s for a member that has just died
 
 This is a remainder of [N30](N30-copy-during-replication-lag.md). The same three seeds fail in the same way with the ring on facts, so it does not come from the switch to summaries.
 
@@ -17,16 +16,8 @@ A saturated node's links fail and reconnect every few seconds, and its first mes
 
 ## Fix
 
-- A step over an established link to another site lasts until 4.5 s after that link was opened. This alone decides seed 3353, and seed 3209 of `--features saturation,dial-out,slow-roles`: both fail without it.
-- A step toward or through a shore site that reports a lag is required. A vessel is excluded: every vessel with a backlog lags, and each of its outages would delay all alerts by node for 20 s.
+Release 0.3.2 extended the step for a new link and for a lagging shore site, which did not lower the rate of false alerts in random seeds. It guessed that in seed 3155 a member had been unreachable for a moment.
+The trace shows otherwise. That member's links failed 0.9 s after each subscription, because it sends frequent heartbeats only once it has read the subscription. No link lived for the 4.5 s of a request,
+so the member timed out after 30 s as if it were stuck. A subscriber now pings a silent peer during the first 10 s.
 
-Both tests fail without the two changes. No scripted test is known to need the first change alone. Seed 3205 already passed on a6be4b9f, whose timing differs.
-
-## Remainder
-
-`extended` seed 109 now fails for another entity, and seed 3155 of those three features still fails. In both, a ring owner awaits a holder for 27 s, asks again, and decides 5 s later.
-In seed 3155 the holder, whose member is saturated, answered several requests of different ages as complete and empty in one millisecond. That suggests that the member was unreachable for a moment, which ends a required step
-at once, as in seed 3007 of N152. It is not confirmed. A step could instead outlast an unreachability of a few seconds if its member was known to lag.
-
-`simulate --seed 3100 --count 120 --features saturation,dial-out,slow-roles` fails 2 seeds before the fix (3155, 3209) and 2 after it (3155, 3205). The latter's failure is new, and not traced. Every p99 is unchanged.
-So random seeds show no lower rate of false alerts.
+[Round trips instead of deadlines](../../design/awaiting-copies.md#round-trips-instead-of-deadlines) has the rule that replaced the extensions. [N160](N160-new-route-found-after-the-probe-timeout.md), [N161](N161-mirror-answers-before-its-backlog.md) and [N81](N81-relay-drops-toward-a-server.md) are the false alerts that remain.

@@ -2,7 +2,7 @@
 - Class: P
 - State: open
 - Found by: the simulator
-- Test: none. `cargo run --profile simulation -p hmesh-sim --example simulate -- --count 2000` printed "P2 is broken"
+- Test: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: the expected failure `an_alert_by_node_is_timely_after_a_slow_member_has_stopped`. `cargo run --profile simulation -p hmesh-sim --example simulate -- --count 2000` printed "P2 is broken"
 - Cost: none, since nothing has changed
 - Remaining: those classes can exceed the 5 s of P2. None is lost
 

@@ -16,6 +16,8 @@ pub struct Lag {
     pub links: BTreeSet<ConnectionId>,
     /// When a node of each site was last heard on any link. An overloaded site may keep none for long.
     pub heard_ms: BTreeMap<SiteId, i64>,
+    /// When this node last saw a network partition heal. Its earlier silence says nothing about other sites.
+    pub reconnected_ms: i64,
 }
 
 impl super::Context {

@@ -847,6 +847,10 @@ impl<'a> Generator<'a> {
                 site,
                 verdict: self.generate_verdict().into(),
             },
+            18 if self.generate_value() => match self.generate_value() {
+                true => Message::Ping(self.generate_value()),
+                false => Message::Pong(self.generate_value()),
+            },
             18 => Message::ProofDelays {
                 id,
                 delays_seconds: self

@@ -179,6 +179,7 @@ impl Links {
             flow.encoder.compresses_verdicts = kind == LinkKind::Satellite;
         }
         link.last_received_ms = self.clock_ms;
+        link.round_trip_started_ms = Some(link.opened_ms);
         link.required_ms = self.clock_ms;
         link.handshake_ms = self.clock_ms - link.opened_ms;
         if kind != LinkKind::Satellite {

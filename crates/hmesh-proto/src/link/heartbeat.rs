@@ -28,6 +28,10 @@ const MIRROR_HEARTBEAT_DURATION_MS: i64 = 3000;
 const ACKNOWLEDGEMENT_REPEAT_INTERVAL_MS: i64 = 1500;
 /// How long after the last received data [`ACKNOWLEDGEMENT_REPEAT_INTERVAL_MS`] applies.
 const ACKNOWLEDGEMENT_REPEAT_DURATION_MS: i64 = 5000;
+/// A saturated peer sends frequent heartbeats only once it has read a subscription, which can take this long.
+const SUBSCRIPTION_TRANSIT_MS: i64 = 10_000;
+/// Until then it is pinged after this silence: two intervals of those heartbeats.
+const PING_SILENCE_MS: i64 = 480;
 
 impl Links {
     /// Accounts for a received message of `byte_count` bytes.
@@ -183,6 +187,16 @@ impl Links {
         self.backoff_until_ms
             .retain(|_, until_ms| *until_ms > self.clock_ms);
         self.expire_dial_failures();
+        for (connection, since_ms) in subscribed_since_ms {
+            if self.clock_ms - since_ms < SUBSCRIPTION_TRANSIT_MS
+                && self.links.get(connection).is_some_and(|link| {
+                    link.kind != LinkKind::Satellite
+                        && self.clock_ms - link.last_received_ms.max(*since_ms) >= PING_SILENCE_MS
+                })
+            {
+                self.ping_link(*connection);
+            }
+        }
         let mut expired = Vec::new();
         for (connection, link) in self
             .links

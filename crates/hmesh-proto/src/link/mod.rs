@@ -8,6 +8,7 @@ mod delivery_window;
 mod dialling;
 mod heartbeat;
 mod pacing;
+mod ping;
 mod repeats;
 mod shares;
 mod site_status_cursor;

@@ -118,6 +118,9 @@ pub struct Link {
     pub peer: Option<Arc<Identity>>,
     pub opened_ms: i64,
     pub last_received_ms: i64,
+    /// The start of the last handshake or ping that has completed.
+    pub round_trip_started_ms: Option<i64>,
+    pub(super) pinged_ms: Option<i64>,
     pub flows: [Flow; 2],
     /// The peer's last `StateHashes::control`, until a transfer is requested.
     pub control_hash: Option<u64>,
@@ -184,6 +187,8 @@ impl Link {
             peer: None,
             opened_ms: clock_ms,
             last_received_ms: clock_ms,
+            round_trip_started_ms: None,
+            pinged_ms: None,
             flows: Default::default(),
             control_hash: None,
             sites_hash: 0,

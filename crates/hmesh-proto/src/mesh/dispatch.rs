@@ -91,6 +91,8 @@ impl Mesh {
         match message {
             Message::Unknown(_) => self.context.count_drop("message_unknown"),
             Message::Heartbeat { .. } => {}
+            Message::Ping(sent_ms) => self.context.links.send(connection, Message::Pong(sent_ms)),
+            Message::Pong(sent_ms) => self.context.links.handle_pong(connection, sent_ms),
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
             Message::Urgent { fragment, .. } => self.handle_fragment(connection, fragment),
             Message::UrgentParity(parity) => {

@@ -126,13 +126,12 @@ impl Mesh {
         }
         for (connection, has_failed) in self.context.links.find_expired(&subscribed_since_ms) {
             // Missed heartbeats are first-hand evidence, so no further check is needed.
-            if let Some(peer) = self
-                .context
-                .links
-                .get_peer(connection)
-                .filter(|_| has_failed && subscribed_since_ms.contains_key(&connection))
+            if has_failed
+                && subscribed_since_ms.contains_key(&connection)
+                && let Some(link) = self.context.links.get(connection)
+                && let Some(peer) = &link.peer
             {
-                self.context.membership.suspect_member(peer.node, true);
+                (self.context.membership).suspect_member(peer.node, true, link.last_received_ms);
             }
             self.context.close_link(connection, has_failed);
         }

@@ -5,7 +5,7 @@
 //! [`MAX_DELAY_MS`] tells the whole site, which then reports a backlog to the others. So does a node whose
 //! live messages are late, that has no parent in the tree, or that a member refuses.
 //!
-//! That report only tells other sites whom to ask. A site's own answer rests on no absence of a signal:
+//! That report tells owners which vessels to ask, and how long to await a site. A site's own answer rests on no absence of a signal:
 //! [`LagMonitor::poll_lagging_members`] has each member confirm its log ends.
 //! journal/design/awaiting-copies.md has the alternatives.
 
@@ -38,6 +38,8 @@ const REPORT_LIFETIME_MS: i64 = 10_000;
 const POLL_INTERVAL_MS: i64 = 1000;
 /// A member normally answers a poll, and its entries arrive, within this time.
 pub const REPORT_TIMEOUT_MS: i64 = 100;
+/// Several round trips inside a site.
+const RETURN_TIMEOUT_MS: i64 = 20;
 /// A node starts a log at each start.
 const MAX_RANGES: usize = 8;
 /// The interval at which the reported ranges are read from the logs again.
@@ -99,6 +101,9 @@ pub struct LagMonitor {
     report: LogReport,
     next_refresh_ms: i64,
     recent_until_ms: i64,
+    /// The number of responsive members at the last reconciliation.
+    view_size: usize,
+    unreachable_polled_ms: Option<i64>,
     /// Since when this node has needed a parent in the tree and had none.
     detached_since_ms: Option<i64>,
     /// For each link with unacknowledged live messages, a time and the bytes that had been sent by then.
@@ -134,6 +139,10 @@ impl LagMonitor {
     pub fn reconcile_lag(&mut self, context: &mut Context, replicator: &Replicator) {
         self.update_report(context);
         self.update_lagging_links(context);
+        let view_size = context.membership.view.order.len();
+        if view_size >= 2 * std::mem::replace(&mut self.view_size, view_size) {
+            context.lag.reconnected_ms = context.clock_ms;
+        }
         let trailers = std::mem::take(&mut context.membership.received_trailers);
         if context.is_leaf() {
             // It gets no member's evidence, so none can lag.
@@ -176,6 +185,11 @@ impl LagMonitor {
         for connection in links.find_links(|_, peer| peer.role == Role::Node) {
             if let Some((link, peer)) = links.get(connection).zip(links.get_peer(connection)) {
                 let heard_ms = context.lag.heard_ms.entry(peer.site).or_default();
+                if link.last_received_ms - *heard_ms >= LAG_DURATION_MS
+                    && link.kind == LinkKind::Shore
+                {
+                    context.lag.reconnected_ms = clock_ms;
+                }
                 *heard_ms = link.last_received_ms.max(*heard_ms);
             }
             let Some(flow) = (links.get(connection))
@@ -287,5 +301,19 @@ impl LagMonitor {
             }
         }
         nodes
+    }
+
+    /// Pings the unreachable members that have not been pinged since `time_ms`, because a network partition
+    /// may have just healed. Returns whether an answer may still be under way.
+    pub fn poll_unreachable_members(&mut self, context: &mut Context, time_ms: i64) -> bool {
+        if self.unreachable_polled_ms < Some(time_ms) {
+            let mut nodes = context.membership.list_silent_members();
+            nodes.retain(|node| !context.membership.is_reachable(*node));
+            for node in nodes {
+                self.unreachable_polled_ms = Some(context.clock_ms);
+                context.membership.ping_member(node);
+            }
+        }
+        self.unreachable_polled_ms > Some(context.clock_ms - RETURN_TIMEOUT_MS)
     }
 }

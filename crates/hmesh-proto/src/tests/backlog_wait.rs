@@ -461,6 +461,67 @@ fn a_node_whose_evidence_has_reached_no_other_is_asked() {
     }
 }
 
+/// `origin` has all events, and neither its entries nor a report of their lag leave its site of `hosts`.
+fn check_unreported_lag(origin: HostIndex, hosts: Range<HostIndex>) {
+    let mut fleet = Fleet::start(&[("port-a", 4), ("port-b", 2), ("vessel", 3)]);
+    let key = build_key(SMALL_RULE, "copied");
+    stall_replication(&mut fleet, origin..origin + 1);
+    for host in hosts {
+        fleet.add_filter(host, |_, payload| {
+            if let Payload::Message(Message::SiteStatus { site_status, .. }) = payload {
+                site_status.backlog_entries = 0;
+            }
+            !matches!(
+                payload,
+                Payload::Message(Message::Site(SiteMessage::Lagging))
+            )
+        });
+    }
+    fleet.submit_events(origin, &key, 0..3);
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_events(4, &key, 0..2);
+    fleet.submit_events(5, &key, 2..3);
+    fleet.run_for(2 * TIMELY_MS);
+    let has_alert = fleet.has_verified_alert(fleet.console, &key);
+    assert!(!has_alert, "a copy counts as a second source");
+}
+
+#[test]
+fn a_shore_site_that_reports_no_lag_is_asked() {
+    (0..4).for_each(|origin| check_unreported_lag(origin, 0..4));
+}
+
+/// journal/bugs/detection/N81-relay-drops-toward-a-server.md
+#[test]
+#[should_panic(expected = "a copy counts as a second source")]
+fn a_vessel_that_reports_no_lag_is_asked() {
+    check_unreported_lag(8, 6..9);
+}
+
+#[test]
+fn a_member_that_is_stopped_for_a_second_is_awaited() {
+    let (mut fleet, keys) = start_with_missing_chunk(true, false);
+    fleet.pause_host(ORIGIN, |fleet| {
+        submit_first_events(fleet, &keys);
+        fleet.run_for(1000);
+    });
+    fleet.expect_no_alert(&keys[0], REPAIR_MS);
+}
+
+/// journal/bugs/detection/N80-stuck-owner-holds-alerts-by-node.md
+#[test]
+#[should_panic(expected = "a stuck holder holds the alert back")]
+fn a_holder_that_never_answers_is_left_out() {
+    let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
+    fleet.suppress_own_verdicts(ORIGIN);
+    drop_lookup_answers(&mut fleet);
+    let key = build_key(SMALL_RULE, "target");
+    submit_witnesses(&mut fleet, std::slice::from_ref(&key), 0);
+    fleet.run_for(2 * MAX_WAIT_MS + TIMELY_MS);
+    let has_alert = fleet.has_verified_alert(0, &key);
+    assert!(has_alert, "a stuck holder holds the alert back");
+}
+
 #[test]
 fn a_lagging_shore_site_is_awaited_while_its_links_are_silent() {
     let mut fleet = Fleet::start(&[("port-a", 4), ("port-b", 2)]);

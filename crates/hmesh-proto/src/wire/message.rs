@@ -503,6 +503,9 @@ pub enum Message {
     },
     /// A datagram that restores a lost `Urgent` one. Releases before 0.3.3 skip it.
     UrgentParity(Parity),
+    /// Asks for a `Pong` with the same value, which is the sender's clock. Releases before 0.3.3 skip it.
+    Ping(i64),
+    Pong(i64),
 }
 
 impl Message {
@@ -564,8 +567,14 @@ impl Message {
 
     pub fn get_channel(&self) -> Channel {
         match (self, self.get_priority()) {
-            (Message::Heartbeat { .. } | Message::Urgent { .. }, None) => Channel::Datagram,
             (Message::UrgentParity(_), _) => Channel::Datagram,
+            (
+                Message::Heartbeat { .. }
+                | Message::Urgent { .. }
+                | Message::Ping(_)
+                | Message::Pong(_),
+                None,
+            ) => Channel::Datagram,
             (_, None) => Channel::Control,
             (_, Some(Priority::Live)) => Channel::Live,
             (_, Some(Priority::Backlog)) => Channel::Backlog,

@@ -1,6 +1,7 @@
 //! Generators of scenarios.
 
 mod commands;
+mod copies;
 mod faults;
 mod features;
 mod fleet;
@@ -12,6 +13,7 @@ mod sites;
 mod streams;
 mod traffic;
 
+pub use copies::generate_copies;
 pub use features::Feature;
 pub use fleet::generate_fleet;
 pub use long::{generate_churn, generate_vessel_outage};

@@ -1,11 +1,15 @@
-//! Seeds of the default scenario in which a copy has counted as a second source by node.
+//! Requests for copies under faults, and the seeds in which a copy has counted as a second source by node.
 
-use hmesh_sim::run_scenario;
-use hmesh_sim::scenarios::{Feature, generate_random};
+use std::ops::Range;
 
-fn assert_no_false_alert(seed: u64) {
-    let report = run_scenario(&generate_random(seed, Feature::list_without_leaves()));
-    let mut violations = report.violations;
+use hmesh_sim::scenarios::{Feature, generate_copies, generate_random};
+use hmesh_sim::{
+    Action, CutDirection, Event, Fault, HostFault, HostIndex, RuleKind, Scenario, TIMELY_MS,
+    Target, Topology, run_scenario,
+};
+
+fn assert_no_false_alert(scenario: Scenario) {
+    let (seed, mut violations) = (scenario.seed, run_scenario(&scenario).violations);
     violations.retain(|violation| violation.promise == "P1");
     assert_eq!(violations, [], "seed {seed} breaks P1");
 }
@@ -13,5 +17,110 @@ fn assert_no_false_alert(seed: u64) {
 /// A lagging vessel changes its uplink, and the new link delivers a report without a backlog 8 s late.
 #[test]
 fn a_late_report_on_a_new_uplink_does_not_end_the_lag_of_a_vessel() {
-    assert_no_false_alert(5375);
+    assert_no_false_alert(generate_random(5375, Feature::list_without_leaves()));
+}
+
+#[test]
+fn a_port_is_asked_before_it_reports_its_saturation() {
+    assert_no_false_alert(generate_copies(37));
+}
+
+#[test]
+fn a_holder_pings_its_unreachable_members_after_a_heal() {
+    assert_no_false_alert(generate_copies(39));
+}
+
+#[test]
+fn a_saturated_member_keeps_its_links_until_it_has_answered() {
+    assert_no_false_alert(generate_copies(65));
+}
+
+#[test]
+fn a_saturated_vessel_is_awaited_while_it_changes_its_mirror() {
+    assert_no_false_alert(generate_copies(70));
+}
+
+#[test]
+fn a_saturated_gateway_awaits_an_owner_that_answers_pings() {
+    assert_no_false_alert(generate_copies(95));
+}
+
+#[test]
+fn a_gateway_that_has_just_returned_asks_the_shore() {
+    assert_no_false_alert(generate_copies(112));
+}
+
+/// journal/bugs/detection/N161-mirror-answers-before-its-backlog.md
+#[test]
+#[should_panic(expected = "breaks P1")]
+fn a_new_mirror_asks_its_vessel() {
+    assert_no_false_alert(generate_copies(173));
+}
+
+#[test]
+fn an_answer_from_beyond_a_one_way_cut_is_partial() {
+    assert_no_false_alert(generate_copies(207));
+}
+
+#[test]
+fn a_request_that_loops_between_members_is_repeated() {
+    assert_no_false_alert(generate_copies(28));
+}
+
+/// Returns a scenario in which the two `nodes` get half of eight events each at `time_ms`.
+fn build_witness_scenario(topology: Topology, nodes: [HostIndex; 2], time_ms: i64) -> Scenario {
+    use RuleKind::{Capped, Nested, RiskScore, ValueCount, ValueSum};
+    let mut scenario = Scenario::new(0, topology);
+    scenario.omitted_rules = &[RiskScore, ValueCount, ValueSum, Capped, Nested];
+    scenario.queries_scores = false;
+    send_events(&mut scenario, time_ms, nodes[0], 0..4);
+    send_events(&mut scenario, time_ms, nodes[1], 4..8);
+    scenario
+}
+
+fn send_events(scenario: &mut Scenario, sent_ms: i64, node: HostIndex, ids: Range<u64>) {
+    let events = ids.map(|id| Event {
+        rule: RuleKind::EventCount,
+        entity: 1,
+        time_ms: 0,
+        id,
+        step: 0,
+        value: 0,
+        host: Default::default(),
+    });
+    (scenario.actions).push((sent_ms, Action::Send(node, events.collect())));
+}
+
+/// journal/bugs/detection/N160-new-route-found-after-the-probe-timeout.md. A cut leaves two nodes of a vessel with
+/// one port, which has every event.
+#[test]
+#[should_panic(expected = "breaks P1")]
+fn a_side_of_a_vessel_finds_the_only_port_that_it_reaches() {
+    for (port, nodes) in (0..5).flat_map(|port| [(port, [5, 6]), (port, [7, 8])]) {
+        let mut scenario = build_witness_scenario(Topology::new(&[1; 5], &[5]), nodes, 25_000);
+        send_events(&mut scenario, 15_000, port, 0..8);
+        let side = [port, nodes[0], nodes[1]].into();
+        scenario.add_fault(24_900, 15_000, Fault::Cut(side, CutDirection::Both));
+        assert_no_false_alert(scenario);
+    }
+}
+
+/// journal/bugs/detection/N65-simulated-p99-near-faults.md. The delay that its peers have measured keeps the paused
+/// member reachable until it is declared dead.
+#[test]
+#[should_panic(expected = "an alert by node is late")]
+fn an_alert_by_node_is_timely_after_a_slow_member_has_stopped() {
+    let mut scenario = build_witness_scenario(Topology::new(&[1, 2], &[]), [0, 2], 41_000);
+    let build_fault = |fault| Fault::Host(Target::Host(1), fault);
+    scenario.add_fault(
+        10_000,
+        50_000,
+        build_fault(HostFault::Stutter { stop_ms: 400 }),
+    );
+    scenario.add_fault(40_000, 20_000, build_fault(HostFault::Pause));
+    let latency_ms = run_scenario(&scenario).latencies[0].latency_ms;
+    assert!(
+        latency_ms <= TIMELY_MS,
+        "an alert by node is late: {latency_ms} ms"
+    );
 }

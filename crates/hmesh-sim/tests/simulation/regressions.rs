@@ -52,8 +52,7 @@ fn an_owner_with_a_short_retention_period_breaks_no_promise() {
 
 /// Node 1 has all five events, and the chunk with the first two expires during an outage. Node 2's copies of
 /// those stay, because later events keep its chunk.
-#[test]
-fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
+fn check_expired_originals(slow_hosts: &[HostIndex]) {
     use RuleKind::{Capped, EventCount, Nested, RiskScore, ValueCount, ValueSum};
     let mut scenario = Scenario::new(0, Topology::new(&[1], &[2]));
     scenario.omitted_rules = &[RiskScore, ValueCount, ValueSum, Capped, Nested];
@@ -66,7 +65,9 @@ fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
     let step = HostFault::ClockOffset {
         offset_ms: -1_500_000,
     };
-    scenario.add_fault(100_000, 360_000, Fault::Host(Target::Host(0), step));
+    for &host in slow_hosts {
+        scenario.add_fault(100_000, 360_000, Fault::Host(Target::Host(host), step));
+    }
     let mut send = |node, sent_ms, time_ms, entity, id| {
         let (rule, step, value, host) = (EventCount, 0, 0, Default::default());
         let event = Event {
@@ -92,6 +93,17 @@ fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
         violations.is_empty(),
         "a copy of an expired event counts: {violations:?}"
     );
+}
+
+#[test]
+fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
+    check_expired_originals(&[0]);
+}
+
+/// Only the vessel has the right time.
+#[test]
+fn an_owner_whose_peers_are_slow_too_counts_no_copy_of_an_expired_event() {
+    check_expired_originals(&[0, 3]);
 }
 
 /// Host 0 is saturated and gets all events of 60 entities. Two hosts of another port get half of them each, 7 s later.

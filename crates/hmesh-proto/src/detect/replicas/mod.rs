@@ -75,7 +75,7 @@ pub struct Replica {
     keyed_logs: BTreeSet<LogId>,
     /// The index may have dropped facts below this time, although their entries are held.
     floor_ms: i64,
-    opened_ms: i64,
+    pub opened_ms: i64,
     needed_ms: i64,
     handing_off_ms: i64,
 }

@@ -36,6 +36,8 @@ const RECENT_PING_MS: i64 = 4 * PING_INTERVAL_MS;
 const LONG_STALL_MS: i64 = 10_000;
 /// A live member answers the ping that follows a suspicion in this time.
 const REFUTATION_MS: i64 = 3 * PING_INTERVAL_MS;
+/// A member whose host stops it for a second is slow, and not unreachable.
+const MIN_SILENCE_MS: i64 = 1500;
 /// A member that has refused a ping counts as running for this long. Silent members are pinged more often.
 const REFUSAL_LIFETIME_MS: i64 = 10 * PROBE_INTERVAL_MS;
 /// The timeout extension at which probes typically take 150 ms.
@@ -238,6 +240,7 @@ impl Membership {
                 Liveness::Suspect { since_ms } => {
                     slack_ms >= OVERLOAD_SLACK_MS
                         || self.clock_ms - since_ms < REFUTATION_MS + slack_ms
+                        || self.clock_ms - member.silent_since_ms < MIN_SILENCE_MS
                 }
                 Liveness::Dead => false,
             })
@@ -276,6 +279,7 @@ impl Membership {
             return;
         }
         member.check = Some(Check {
+            started_ms: self.clock_ms,
             last_ping_ms: self.clock_ms,
             next_ping_ms: self.clock_ms + PING_INTERVAL_MS,
             remaining_pings,
@@ -312,6 +316,7 @@ impl Membership {
         if member.knowledge == Knowledge::Hearsay && member.check.is_none() {
             let due_ms = self.clock_ms + REFUTATION_TIMEOUT_MS + self.awareness.get_slack_ms() / 2;
             member.check = Some(Check {
+                started_ms: due_ms,
                 last_ping_ms: due_ms,
                 next_ping_ms: due_ms,
                 remaining_pings: CONFIRMATION_PINGS + FIRST_CONTACT_PINGS,
@@ -325,8 +330,8 @@ impl Membership {
         is_new_accuser
     }
 
-    /// Marks a member as suspect because this node itself got no answer from it.
-    pub fn suspect_member(&mut self, node: NodeId, is_announced: bool) {
+    /// Marks a member as suspect because this node itself has got no answer from it since `silent_since_ms`.
+    pub fn suspect_member(&mut self, node: NodeId, is_announced: bool, silent_since_ms: i64) {
         let Some(member) = self
             .members
             .get_mut(&node)
@@ -337,6 +342,7 @@ impl Membership {
         // The slack that a check has waited is part of the suspicion, or overload would exceed P3's 30 s.
         let since_ms = (member.check.take())
             .map_or(self.clock_ms, |check| check.last_ping_ms.min(self.clock_ms));
+        member.silent_since_ms = silent_since_ms;
         (member.liveness, member.knowledge) =
             (Liveness::Suspect { since_ms }, Knowledge::FirstHand);
         self.unsettled.insert(node);
@@ -374,8 +380,8 @@ impl Membership {
             {
                 check.next_ping_ms = self.clock_ms + 2 * PING_INTERVAL_MS;
             } else if check.remaining_pings == 0 {
-                let is_announced = check.is_announced;
-                self.suspect_member(node, is_announced);
+                let (is_announced, started_ms) = (check.is_announced, check.started_ms);
+                self.suspect_member(node, is_announced, started_ms);
             } else {
                 check.remaining_pings -= 1;
                 check.awaits_refutation = false;

@@ -39,6 +39,7 @@ pub enum Knowledge {
 
 /// Pings that are repeated until the member answers or the attempts run out.
 pub struct Check {
+    pub started_ms: i64,
     pub last_ping_ms: i64,
     pub next_ping_ms: i64,
     pub remaining_pings: u8,
@@ -83,6 +84,8 @@ pub struct Member {
     pub last_ack_ms: i64,
     /// When this node sent the newest ping that it has answered under `key`.
     pub answered_ping_ms: i64,
+    /// The start of the silence that last made it suspect.
+    pub silent_since_ms: i64,
     /// When it last refused a ping, unless it has answered one since.
     pub refused_ms: Option<i64>,
     pub last_ping_ms: i64,
@@ -120,6 +123,7 @@ impl Member {
             newest_ping_ms: 0,
             last_ack_ms: i64::MIN / 2,
             answered_ping_ms: i64::MIN / 2,
+            silent_since_ms: i64::MIN / 2,
             refused_ms: None,
             last_ping_ms: i64::MIN / 2,
             last_return_ping_ms: i64::MIN / 2,

@@ -7,9 +7,9 @@ use hmesh_identity::SiteId;
 
 use super::old_vessels::ReleaseWaits;
 use super::route::{
-    Destination, Route, STARTUP_MS, find_archive, is_reporting, is_site_lagging, must_ask_site,
+    Destination, Route, STARTUP_MS, find_archive, is_mirror_current, is_reporting, is_site_lagging,
 };
-use super::step::{EXTENSION_LEAD_MS, Step};
+use super::step::Step;
 use super::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use super::task::{MAX_ASKED_NODES, Task};
 use super::{CopyParts, Search};
@@ -31,8 +31,6 @@ pub struct FanOut<'a, 'b> {
     pub release_waits: &'a mut ReleaseWaits,
     /// Whether a node may have withheld an event under another rule, and so have no flood entry of the key.
     pub is_rule_new: bool,
-    /// Whether the key's owner has lately found copies for this node. More are then likely.
-    pub has_recent_copies: bool,
 }
 
 impl FanOut<'_, '_> {
@@ -73,14 +71,19 @@ impl FanOut<'_, '_> {
         let (clock_ms, deadline_ms) = (self.parts.context.clock_ms, self.task.deadline_ms);
         let route = (step.destination).find_route(self.parts, &self.task.query.key);
         let context = &mut *self.parts.context;
+        let mut next_hop = None;
         match (route, step.destination) {
-            (Route::Unreachable, _) => return,
-            (Route::Link(connection), _) => step.follow_route(
-                context,
-                connection,
-                (request, &self.task.query),
-                deadline_ms,
-            ),
+            (Route::Unreachable, _) => {
+                return self.give_up_step(&step, "unreachable");
+            }
+            (Route::Link(connection), _) => {
+                next_hop = Some(connection);
+                let query = (request, &self.task.query);
+                step.follow_route(context, connection, query, deadline_ms)
+            }
+            (Route::Local, Destination::Holder(_) | Destination::Mirror(_)) => {
+                return self.ask_own_site();
+            }
             (Route::Local, Destination::Owner(site)) => return self.search_fleet(site),
             (Route::Local, Destination::Archive) => {
                 let site = context.identity.site;
@@ -88,9 +91,11 @@ impl FanOut<'_, '_> {
             }
             (Route::Local, Destination::Members) => {
                 let time_ms = self.task.started_ms - MAX_REPORT_AGE_MS;
-                let nodes = (self.parts.lag_monitor).poll_lagging_members(context, time_ms);
+                let lag_monitor = &mut *self.parts.lag_monitor;
+                let is_polling = lag_monitor.poll_unreachable_members(context, time_ms);
+                let nodes = lag_monitor.poll_lagging_members(context, time_ms);
                 let site = context.identity.site;
-                if !nodes.is_empty() && clock_ms - step.sent_ms < REPORT_TIMEOUT_MS {
+                if is_polling || !nodes.is_empty() && clock_ms - step.sent_ms < REPORT_TIMEOUT_MS {
                     context.request_reconciliation();
                 } else if nodes.len() <= MAX_ASKED_NODES {
                     let nodes = nodes.into_iter().map(|node| (site, node));
@@ -99,18 +104,23 @@ impl FanOut<'_, '_> {
             }
             (Route::Local | Route::Missing, _) => {}
         }
-        step.extend_for_overload(context);
-        if deadline_ms - clock_ms <= EXTENSION_LEAD_MS && step.is_link_working(context) {
-            step.extend_timeout(clock_ms);
-        }
-        if clock_ms < deadline_ms || step.is_awaited(clock_ms) {
+        if matches!(step.destination, Destination::Search | Destination::Members)
+            || step.probe_routes(context, next_hop)
+        {
             self.task.open_steps.insert(request, step);
+        } else {
+            self.give_up_step(&step, "silent");
         }
+    }
+
+    fn give_up_step(&mut self, step: &Step, reason: &str) {
+        self.task.has_given_up = true;
+        step.log_end(self.parts.context.clock_ms, &self.task.query, reason);
     }
 
     /// Asks the key's owner, which may be this node, for the copies that `asking_site` lacks.
     pub fn ask_owner(&mut self, asking_site: SiteId) {
-        self.open_step(Destination::Owner(asking_site), self.has_recent_copies);
+        self.open_step(Destination::Owner(asking_site), false);
     }
 
     /// As the key's owner, asks the sites that may have a copy which `asking_site` lacks.
@@ -156,8 +166,8 @@ impl FanOut<'_, '_> {
             .unwrap_or_default()
     }
 
-    /// As an owner with the ring's `facts`, asks a holder of each site that has one of the events, is
-    /// flooded, or has facts that the ring lacks. `asking_site` has asked its own nodes.
+    /// As an owner with the ring's `facts`, asks a holder of each shore site, and of each vessel that has one of
+    /// the events, is flooded, or has facts that the ring lacks. `asking_site` has asked its own nodes.
     pub fn ask_sites(&mut self, facts: &WindowFacts, asking_site: Option<SiteId>) {
         let mut required = self.list_unloaded_sites();
         let (context, ring) = (&*self.parts.context, &*self.parts.ring);
@@ -167,7 +177,7 @@ impl FanOut<'_, '_> {
         required.extend(flooded.filter(is_other).take(MAX_ASKED_NODES));
         let copies = facts.iter_copies(&query.events);
         required.extend(copies.map(|copy| SiteId(copy.source.site)));
-        let mut sites = BTreeSet::new();
+        let (mut sites, mut current_sites) = (BTreeSet::new(), BTreeSet::new());
         if !rule.is_site_local_key(&query.key) {
             for site in context.directory.list_sites() {
                 if self.is_rule_new {
@@ -177,12 +187,17 @@ impl FanOut<'_, '_> {
                     || is_site_lagging(context, site)
                 {
                     sites.insert(site);
+                } else if !context.directory.is_vessel(site) {
+                    current_sites.insert(site);
                 }
             }
         }
         sites.extend(&required);
-        for site in sites.into_iter().filter(is_other) {
-            self.open_step(Destination::Holder(site), required.contains(&site));
+        for site in (&sites | &current_sites).into_iter().filter(is_other) {
+            let request = self.open_step(Destination::Holder(site), required.contains(&site));
+            if let Some(step) = self.task.open_steps.get_mut(&request) {
+                step.is_feed_current = !sites.contains(&site);
+            }
         }
     }
 
@@ -237,19 +252,37 @@ impl FanOut<'_, '_> {
             // Its index stays incomplete until the disk works.
             self.open_step(Destination::Archive, true);
             return;
-        } else if must_ask_site(self.parts, site)
-            || !is_indexed && !is_own_site && self.parts.can_ask_site(site)
+        } else if !is_own_site
+            && self.parts.can_ask_site(site)
+            && !(is_indexed && is_mirror_current(self.parts, site, &self.task.query))
         {
-            let is_required =
-                has_copies || self.is_rule_new || !facts.list_flooded_nodes().is_empty();
+            let is_required = has_copies && is_site_lagging(self.parts.context, site)
+                || self.is_rule_new
+                || !facts.list_flooded_nodes().is_empty();
             self.open_step(Destination::Site(site), is_required);
             return;
         }
         let context = &*self.parts.context;
         self.task.answer.is_partial |=
             !is_indexed || is_own_site && (!context.membership.is_ready() || context.is_excluded());
+        if is_own_site {
+            self.report_expiry();
+        }
         others.extend(lagging);
         self.ask_nodes(site, &facts, others);
+    }
+
+    /// Tells a decider with a slower clock that the witness's nodes in this site may have had the expired events.
+    fn report_expiry(&mut self) {
+        let (context, task) = (&*self.parts.context, &mut *self.task);
+        let history = &context.logs.history;
+        let lifetime_ms = context.config.get_retention_ms() + task.rule.horizon_ms();
+        let end_ms = (history.expired_ms).min(history.confirmed_ms.unwrap_or(0) - lifetime_ms);
+        for node in task.query.suspects.clone() {
+            if context.membership.get_name(node).is_some() {
+                task.add_deletion(node, end_ms.saturating_sub(1), None);
+            }
+        }
     }
 
     /// As a decider, finds the copies in its own site that its index lacks.

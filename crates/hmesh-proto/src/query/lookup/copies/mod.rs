@@ -33,10 +33,10 @@ use self::comparison::Comparison;
 use self::fan_out::FanOut;
 use self::old_vessels::ReleaseWaits;
 use self::relay::{Relay, compute_shared_hash};
-use self::route::Destination;
-use self::step::{EXTENSION_LEAD_MS, Step};
+use self::route::is_site_lagging;
+use self::step::{EXTENSION_LEAD_MS, Step, is_requester_cut_off};
 use self::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
-use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, Task};
+use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, TIMEOUT_LIMITS_MS, Task};
 use self::unanswered::UnansweredRequests;
 use super::Requester;
 use crate::context::{Context, Signal};
@@ -55,8 +55,6 @@ const MAX_TASKS: usize = 8192;
 const MAX_TASK_AGE_MS: i64 = COPY_WAIT_MS - 3000;
 /// The interval at which a requester is told that its answer is late.
 const NOTIFICATION_INTERVAL_MS: i64 = 3000;
-/// For this long after an owner has found copies, its answers are required.
-const RECENT_COPIES_MS: i64 = 10_000;
 /// After a longer request, the copies that have meanwhile reached the decider's index count too.
 const MAX_WITNESS_AGE_MS: i64 = 2500;
 const MAX_REFUTED_KEYS: usize = 1024;
@@ -129,7 +127,6 @@ pub struct CopyFinder {
     relay: Relay,
     unanswered: UnansweredRequests,
     release_waits: ReleaseWaits,
-    recent_copies_until_ms: i64,
     /// The publication of the pack in use.
     published_ms: Option<i64>,
     /// When this process last replaced its pack, and the publication of the one that origins have
@@ -163,7 +160,6 @@ impl CopyFinder {
             || (self.find_thinned_pack_ms(parts.context))
                 .is_some_and(|thinned_ms| thinned_ms < task.rule.definition().changed_ms);
         FanOut {
-            has_recent_copies: parts.context.clock_ms < self.recent_copies_until_ms,
             parts,
             task,
             searches: &mut self.searches,
@@ -243,6 +239,14 @@ impl CopyFinder {
         requester: Requester,
         query: CopyQuery,
     ) {
+        // Members with different views pass a request to each other. A refusal would say that the rule is unknown.
+        if query.timeout_ms < TIMEOUT_LIMITS_MS.start {
+            let answer = CopyAnswer {
+                is_partial: true,
+                ..CopyAnswer::default()
+            };
+            return (self.relay).send_answer(parts.context, requester, None, answer);
+        }
         let scope = query.scope;
         let Some(mut task) = Task::new(parts.context, query) else {
             let refusal = Message::LookupAnswer(requester.1, None);
@@ -362,24 +366,28 @@ impl CopyFinder {
         let step = (self.task_ids.get(&request))
             .and_then(|id| self.tasks.get_mut(id)?.1.open_steps.get_mut(&request))
             .filter(|step| step.connections.contains(&connection));
-        if (step.as_ref()).is_some_and(|step| matches!(step.destination, Destination::Owner(_)))
-            && matches!(&answer, Some(LookupAnswer::Copies(answer)) if !answer.proofs.is_empty())
-        {
-            self.recent_copies_until_ms = parts.context.clock_ms + RECENT_COPIES_MS;
-        }
         match (step, answer) {
             (None, _) => {}
             (Some(step), Some(LookupAnswer::Copies(answer))) if answer.is_pending => {
-                step.extend_timeout(parts.context.clock_ms)
+                step.confirm_route(parts.context.clock_ms)
             }
-            (Some(_), answer) => self.finish_step(parts, request, |_, task, step| match answer {
-                Some(LookupAnswer::Copies(answer)) => task.merge_answer(answer),
-                // The peer lacks the rule. It gets a published one soon, and may never get a local one.
-                _ => {
-                    let is_published = task.rule.definition().changed_ms.is_some();
-                    task.answer.is_partial |= step.is_required || is_published
-                }
-            }),
+            (Some(_), answer) => {
+                self.finish_step(parts, request, |context, task, step| match answer {
+                    Some(LookupAnswer::Copies(mut answer)) => {
+                        // A site whose disks are full cannot confirm anything, and must not stop the fleet's alerts.
+                        answer.is_partial &= !step.is_feed_current
+                            || step.is_required
+                            || (step.destination.get_site())
+                                .is_some_and(|site| is_site_lagging(context, site));
+                        task.merge_answer(answer)
+                    }
+                    // The peer lacks the rule. It gets a published one soon, and may never get a local one.
+                    _ => {
+                        let is_published = task.rule.definition().changed_ms.is_some();
+                        task.answer.is_partial |= step.is_required || is_published
+                    }
+                })
+            }
         }
     }
 
@@ -407,7 +415,7 @@ impl CopyFinder {
             } else if let Client::Peer(requester, hash) = client
                 && task.deadline_ms - clock_ms <= EXTENSION_LEAD_MS
                 && task.notified_ms <= Some(clock_ms - NOTIFICATION_INTERVAL_MS)
-                && (task.open_steps.values()).any(|step| step.is_awaited(task.deadline_ms))
+                && !task.open_steps.is_empty()
             {
                 task.notified_ms = Some(clock_ms);
                 let answer = CopyAnswer {
@@ -429,6 +437,7 @@ impl CopyFinder {
         let id = self.task_ids.remove(&request);
         if let Some((client, mut task)) = id.and_then(|id| self.tasks.remove(&id)) {
             if let Some(step) = task.open_steps.remove(&request) {
+                step.log_end(parts.context.clock_ms, &task.query, "answered");
                 add_result(parts.context, &mut task, step);
             }
             self.put_task(parts, client, task);
@@ -445,7 +454,9 @@ impl CopyFinder {
         match client {
             Client::Peer(requester, hash) => {
                 // The peers of an excluded node refuse it, so their silence proves nothing.
-                task.answer.is_partial |= parts.context.is_excluded();
+                task.answer.is_partial |= parts.context.is_excluded()
+                    || task.has_given_up
+                        && is_requester_cut_off(parts.context, requester.0, task.started_ms);
                 (self.relay).send_answer(parts.context, requester, hash, task.answer)
             }
             Client::Comparison(key, node) => {

@@ -1,20 +1,21 @@
 //! The destinations of a request for copies, the next hop toward each, and whether it is reachable.
 
-use hmesh_api::{ConnectionId, CopyScope};
+use hmesh_api::{ConnectionId, CopyQuery, CopyScope};
 use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, Role, SiteId};
 
 use super::CopyParts;
+use super::step::{MAX_SILENCE_MS, PROBE_TIMEOUT_MS};
 use crate::context::{Context, get_received_site_status, is_site_status_fresh};
-use crate::fleet::directory::is_vessel_node;
+use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::link::LinkKind;
 use crate::routing::{choose_link, find_owners, is_delegate, rank_servers};
-use crate::timing::BACKLOG_PAUSE_MS;
+use crate::timing::{BACKLOG_PAUSE_MS, RECENT_EVENT_MS};
 
 /// For this long after its start, a node takes a missing link for one that is still being established.
 pub const STARTUP_MS: i64 = 7000;
-/// Exceeds the interval of heartbeats on a link between shore sites.
-const MAX_SILENCE_MS: i64 = 2000;
+/// Exceeds the usual skew of clocks.
+const MAX_EVENT_DISTANCE_MS: u64 = 600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Destination {
@@ -56,6 +57,25 @@ impl Destination {
         }
     }
 
+    /// Returns the site of the destination, unless that is this node's own or any shore site.
+    pub fn get_site(self) -> Option<SiteId> {
+        match self {
+            Self::Holder(site) | Self::Mirror(site) | Self::Site(site) | Self::Origin(site, _) => {
+                Some(site)
+            }
+            Self::Search | Self::Members | Self::Archive | Self::Owner(_) => None,
+        }
+    }
+
+    /// Returns the links to the nodes of other sites that can answer for the destination, or take its role.
+    pub fn list_direct_links(self, context: &Context) -> Vec<ConnectionId> {
+        context.links.find_links(|link, peer| {
+            link.kind != LinkKind::Site
+                && peer.role == Role::Node
+                && (self.get_site()).map_or(is_shore_node(peer), |site| site == peer.site)
+        })
+    }
+
     pub fn find_route(self, parts: &mut CopyParts<'_>, key: &Key) -> Route {
         let context = &mut *parts.context;
         match self {
@@ -63,7 +83,7 @@ impl Destination {
             Self::Owner(_) => find_owner_route(parts, key),
             Self::Holder(site) | Self::Mirror(site) => match parts.ring.get_feed_link(site) {
                 Some(connection) => Route::Link(connection),
-                None if context.is_own_site(site) => Route::Missing,
+                None if context.is_own_site(site) => Route::Local,
                 None => find_direct_route(context, site),
             },
             Self::Archive => (find_archive(context))
@@ -105,20 +125,24 @@ fn classify_missing_link(context: &Context, site: SiteId) -> Route {
     match is_live
         || context.is_site_heard(site)
         || is_reporting(context, site)
-        || context.clock_ms < STARTUP_MS
+        || context.clock_ms < STARTUP_MS.max(context.lag.reconnected_ms + PROBE_TIMEOUT_MS)
     {
         true => Route::Missing,
         false => Route::Unreachable,
     }
 }
 
+fn find_heard_link(context: &Context, destination: Destination) -> Option<ConnectionId> {
+    (destination.list_direct_links(context).into_iter()).find(|connection| {
+        (context.links.get(*connection))
+            .is_some_and(|link| context.clock_ms - link.last_received_ms < MAX_SILENCE_MS)
+    })
+}
+
 /// Returns any working link to a node of another `site`. An overloaded site may keep no subscription.
 fn find_direct_route(context: &Context, site: SiteId) -> Route {
-    let links = context.links.find_links(|link, peer| {
-        (peer.site, peer.role) == (site, Role::Node)
-            && context.clock_ms - link.last_received_ms < MAX_SILENCE_MS
-    });
-    (links.first().copied()).map_or_else(|| classify_missing_link(context, site), Route::Link)
+    find_heard_link(context, Destination::Site(site))
+        .map_or_else(|| classify_missing_link(context, site), Route::Link)
 }
 
 /// Returns the next hop toward another `site`: against the flow of its status.
@@ -152,9 +176,13 @@ fn find_owner_route(parts: &mut CopyParts<'_>, key: &Key) -> Route {
     };
     if is_vessel_node(&context.identity) {
         return match parts.gateway.get_uplink() {
-            _ if !is_reporting(context, site) => classify_missing_link(context, site),
-            Some(uplink) => Route::Link(uplink),
-            None => find_member_route(context, first_member),
+            Some(uplink) if is_reporting(context, site) => Route::Link(uplink),
+            None if is_reporting(context, site) && first_member != context.identity.node => {
+                find_member_route(context, first_member)
+            }
+            // Any shore node passes the request on.
+            _ => find_heard_link(context, Destination::Owner(site))
+                .map_or_else(|| classify_missing_link(context, site), Route::Link),
         };
     } else if parts.ring.get_ring_rank(key).is_some()
         && (is_delegate(context) || first_member == context.identity.node)
@@ -188,14 +216,16 @@ pub fn is_site_lagging(context: &Context, site: SiteId) -> bool {
             })
 }
 
-/// Whether this holder of `site` is a mirror that asks the site itself. It spares only a satellite
-/// link on which nothing is known to wait.
-pub fn must_ask_site(parts: &CopyParts<'_>, site: SiteId) -> bool {
+/// Whether this mirror of `site` can answer `query` without a satellite round trip. A new mirror may have yet to
+/// learn of its backlog, and only the vessel knows whether it has expired events that are not recent.
+pub fn is_mirror_current(parts: &CopyParts<'_>, site: SiteId, query: &CopyQuery) -> bool {
     let context = &*parts.context;
-    let backlog_ms = (parts.replicas.get_replica(&site)).map(|replica| replica.backlog_active_ms);
-    !context.is_own_site(site)
-        && parts.can_ask_site(site)
-        && (!context.directory.is_vessel(site)
-            || is_site_lagging(context, site)
-            || backlog_ms.is_some_and(|time_ms| context.clock_ms - time_ms < BACKLOG_PAUSE_MS))
+    context.directory.is_vessel(site)
+        && !is_site_lagging(context, site)
+        && (query.events.last())
+            .is_some_and(|event| event.time_ms.abs_diff(context.unix_ms) < MAX_EVENT_DISTANCE_MS)
+        && parts.replicas.get_replica(&site).is_some_and(|replica| {
+            context.clock_ms - replica.opened_ms >= RECENT_EVENT_MS
+                && context.clock_ms - replica.backlog_active_ms >= BACKLOG_PAUSE_MS
+        })
 }

@@ -1,31 +1,37 @@
 //! One destination of a task, and how long it is awaited.
 //!
-//! Silence means "no copies" only if the destination is unreachable. A step follows its route through
-//! failovers, and ends unanswered in three ways:
-//!
-//! - A failure detector gives the destination up: the membership, or the age of a site's report.
-//! - Nothing suggests that it has a copy or is slow, and its link has been silent until the task's
-//!   deadline. A side that has just been cut off must decide before any detector has noticed that.
-//! - It has a backlog, and has answered nothing for 30 s (`unanswered`).
+//! A late answer proves nothing, so a step ends unanswered only if its destination is unreachable. A member
+//! is unreachable if it fails its probes. Another site is unreachable if no round trip toward it succeeds:
+//! the step pings every link that can lead there. Pings are datagrams, so no queue of a stream delays them.
+//! `unanswered` bounds the wait for a reachable node that is stuck.
 
 use hmesh_api::{ConnectionId, CopyQuery, Lookup, RequestId};
+use hmesh_identity::SiteId;
 
 use super::route::Destination;
-use crate::context::Context;
-use crate::link::{LOOPBACK, LinkKind};
+use crate::context::{Context, get_received_site_status};
+use crate::link::{LOOPBACK, Link, LinkKind};
 use crate::timing::SATELLITE_ROUND_TRIP_MS;
 use crate::wire::Message;
 
-/// Each hop shortens the timeout by this, so that its answer arrives in time.
+/// Each hop shortens the timeout by this, which ends loops.
 const HOP_TIMEOUT_MS: i64 = 100;
-/// A step is extended this long before its task's deadline, so that the requester learns of it before its own.
+/// A requester is told this long before its deadline that the answer is late.
 pub const EXTENSION_LEAD_MS: i64 = 500;
-/// A link that has worked until the deadline may then fail for this long, which covers a failover.
+/// The time in which a first round trip must succeed. A side that has just been cut off has 5 s to alert.
+pub const PROBE_TIMEOUT_MS: i64 = 2000;
+/// After a round trip, the next one may take this long, which covers a failover.
 const FAILOVER_MS: i64 = 8000;
-/// A member that has not answered in this time is probed.
-const SLOW_MEMBER_MS: i64 = 200;
-/// The first message of a saturated peer arrives within this time of the dial.
-const FIRST_MESSAGE_TIMEOUT_MS: i64 = 4500;
+/// The pause after the failure of a link between shore sites, and the next dial.
+const REDIAL_MS: i64 = 2400;
+/// A next hop that has not answered in this time is probed.
+const SLOW_ANSWER_MS: i64 = 200;
+/// A link is pinged again this long after its last pong.
+const PING_PAUSE_MS: i64 = 250;
+/// A requester that awaits an answer is heard more often than this. No destination is given up sooner after a cut.
+const REQUESTER_SILENCE_MS: i64 = 1400;
+/// Exceeds the interval of heartbeats on a link that carries a subscription.
+pub const MAX_SILENCE_MS: i64 = 2000;
 const MAX_CONNECTIONS: usize = 8;
 
 pub struct Step {
@@ -33,10 +39,15 @@ pub struct Step {
     /// The links on which the request has been sent, the latest first.
     pub connections: Vec<ConnectionId>,
     pub sent_ms: i64,
-    /// Whether an index suggests that the destination has a copy, or a site on its route lags.
+    /// Whether an index suggests that the destination has a copy. It is then awaited until its report is stale.
     pub is_required: bool,
-    /// When a step that is not required ends, if it has outlasted its task's deadline.
-    extended_until_ms: Option<i64>,
+    /// Whether the destination's feed seemed to have everything, so that the step only confirms that.
+    pub is_feed_current: bool,
+    opened_ms: i64,
+    /// When the step was opened, or last had a member as its next hop, or no link that it could probe.
+    probed_since_ms: i64,
+    /// The start of the last round trip toward the destination since `opened_ms`.
+    confirmed_ms: Option<i64>,
 }
 
 impl Step {
@@ -46,60 +57,92 @@ impl Step {
             connections: Vec::new(),
             sent_ms: clock_ms,
             is_required,
-            extended_until_ms: None,
+            is_feed_current: false,
+            opened_ms: clock_ms,
+            probed_since_ms: clock_ms,
+            confirmed_ms: None,
         }
     }
 
-    /// Whether the step outlasts its task's deadline.
-    pub fn is_awaited(&self, clock_ms: i64) -> bool {
-        self.is_required || self.extended_until_ms > Some(clock_ms)
-    }
-
-    pub fn extend_timeout(&mut self, clock_ms: i64) {
-        self.extended_until_ms = Some(clock_ms + FAILOVER_MS);
-    }
-
-    /// Extends the wait if overload in another site can explain silence. A saturated site's links fail
-    /// and reconnect repeatedly, and a new link is silent until the peer has processed its queue.
-    pub fn extend_for_overload(&mut self, context: &Context) {
-        let next_hop = (self.connections.first())
-            .and_then(|connection| context.links.get(*connection))
-            .and_then(|link| Some((link.peer.as_ref()?.site, link.opened_ms)))
-            .filter(|(site, _)| !context.is_own_site(*site));
-        if let Some((_, opened_ms)) = next_hop {
-            let until_ms = opened_ms + FIRST_MESSAGE_TIMEOUT_MS;
-            self.extended_until_ms = self.extended_until_ms.max(Some(until_ms));
+    /// Logs the `outcome` of a step that has delayed its task.
+    pub fn log_end(&self, clock_ms: i64, query: &CopyQuery, outcome: &str) {
+        let age_ms = clock_ms - self.opened_ms;
+        if age_ms >= PROBE_TIMEOUT_MS || outcome != "answered" {
+            tracing::debug!(
+                destination = ?self.destination,
+                age_ms,
+                link_count = self.connections.len(),
+                is_required = self.is_required,
+                confirmed_ms = self.confirmed_ms.map(|time_ms| time_ms - self.opened_ms),
+                outcome,
+                key = ?query.key.entity,
+                "a step of a request for copies has ended"
+            );
         }
-        let destination_site = match self.destination {
-            Destination::Holder(site) | Destination::Site(site) => Some(site),
-            _ => None,
-        };
-        // A vessel reports a lag with every backlog and is often cut off, which would delay all alerts by node.
-        self.is_required |= (destination_site.into_iter().chain(next_hop.unzip().0)).any(|site| {
+    }
+
+    /// Records a round trip toward the destination that began at `time_ms`.
+    pub fn confirm_route(&mut self, time_ms: i64) {
+        self.confirmed_ms =
+            (self.confirmed_ms).max(Some(time_ms).filter(|ms| *ms >= self.opened_ms));
+    }
+
+    /// Probes the routes to the destination, and returns whether it may be reachable.
+    pub fn probe_routes(&mut self, context: &mut Context, next_hop: Option<ConnectionId>) -> bool {
+        let (clock_ms, hop) = (
+            context.clock_ms,
+            next_hop.and_then(|id| context.links.get(id)),
+        );
+        let age_ms = clock_ms - self.probed_since_ms;
+        if let Some(link) = hop.filter(|link| link.kind == LinkKind::Site) {
+            // The route leads to this member only while it answers its probes.
+            if next_hop != Some(LOOPBACK) && clock_ms - self.sent_ms >= SLOW_ANSWER_MS {
+                context.membership.check_silent_member(link.address);
+            }
+            self.probed_since_ms = clock_ms;
+            return true;
+        }
+        // A saturated site closes its links, and pauses before it dials again. A vessel reports a lag with every
+        // backlog and is often cut off, which would delay all alerts by node.
+        let hop_site = next_hop.and_then(|id| Some(context.links.get_peer(id)?.site));
+        self.is_required |= (self.destination.get_site().into_iter().chain(hop_site)).any(|site| {
             !context.is_own_site(site)
                 && !context.directory.is_vessel(site)
                 && context.is_site_lagging(site)
         });
-    }
-
-    /// Whether the next hop is alive. A link between sites must have delivered messages since the request
-    /// for longer than it has then been silent. A link inside a site can be idle, so probes decide.
-    pub fn is_link_working(&self, context: &Context) -> bool {
-        self.connections.first().is_some_and(|connection| {
-            context.links.get(*connection).is_some_and(|link| {
-                let heard_ms = link.last_received_ms;
-                let membership = &context.membership;
-                match link.kind {
-                    _ if *connection == LOOPBACK => true,
-                    LinkKind::Site => match &link.peer {
-                        Some(peer) => membership.is_reachable(peer.node),
-                        None => (membership.list_reachable_members().into_iter())
-                            .any(|node| membership.get_address(node) == Some(link.address)),
-                    },
-                    _ => context.clock_ms - heard_ms < (heard_ms - self.sent_ms).min(FAILOVER_MS),
-                }
-            })
-        })
+        if next_hop.is_none()
+            && (self.destination.get_site()).is_some_and(|site| have_dials_failed(context, site))
+        {
+            return self.is_required || self.confirmed_ms > Some(clock_ms - FAILOVER_MS);
+        } else if age_ms < SLOW_ANSWER_MS {
+            return true;
+        }
+        let mut routes = Vec::from_iter(next_hop);
+        if hop.is_none_or(|link| age_ms >= SLOW_ANSWER_MS + get_transit_ms(link.kind)) {
+            routes.extend(self.destination.list_direct_links(context));
+        }
+        // A vessel cannot be dialled. Its links outlast a cut, so one that has closed them is changing its mirror.
+        let is_moving = |site| context.directory.is_vessel(site) && context.is_site_heard(site);
+        if routes.is_empty() && self.destination.get_site().is_some_and(is_moving) {
+            self.probed_since_ms = clock_ms;
+        }
+        let mut time_scale = context.links.scale_delay(1);
+        for &connection in &routes {
+            let Some(link) = context.links.get(connection) else {
+                continue;
+            };
+            time_scale = time_scale.max(link.time_scale);
+            let started_ms = link.round_trip_started_ms;
+            started_ms.inspect(|time_ms| self.confirm_route(*time_ms));
+            let due_ms = clock_ms - PING_PAUSE_MS - get_transit_ms(link.kind);
+            if started_ms < Some(due_ms.max(self.opened_ms)) {
+                context.links.ping_link(connection);
+            }
+        }
+        let started_ms = self.probed_since_ms.max(context.lag.reconnected_ms);
+        clock_ms < started_ms + PROBE_TIMEOUT_MS * time_scale
+            || self.confirmed_ms > Some(clock_ms - FAILOVER_MS)
+            || self.is_required
     }
 
     /// Sends the request on `connection`, unless it is under way there or on a working link to another site.
@@ -110,29 +153,32 @@ impl Step {
         (request, query): (RequestId, &CopyQuery),
         deadline_ms: i64,
     ) {
-        let Some(link) = context.links.get(connection) else {
+        let Some(new_link) = context.links.get(connection) else {
             return;
         };
-        let (kind, address) = (link.kind, link.address);
-        if self.connections.first() == Some(&connection) {
-            if kind == LinkKind::Site && context.clock_ms - self.sent_ms >= SLOW_MEMBER_MS {
-                context.membership.check_silent_member(address);
-            }
-            return;
-        }
+        let is_direct = |link: &Link| {
+            (link.peer.as_ref()).is_some_and(|peer| Some(peer.site) == self.destination.get_site())
+        };
         let former_link = (self.connections.first()).and_then(|id| context.links.get(*id));
-        if former_link.is_some_and(|link| link.kind != LinkKind::Site)
-            && self.is_link_working(context)
+        if self.connections.first() == Some(&connection)
+            || former_link.is_some_and(|link| {
+                let heard_ms = link.last_received_ms;
+                link.kind != LinkKind::Site
+                    && (is_direct(link) || !is_direct(new_link))
+                    && context.clock_ms - heard_ms < (heard_ms - self.sent_ms).min(MAX_SILENCE_MS)
+            })
         {
             return;
         }
-        let transit_ms = i64::from(kind == LinkKind::Satellite) * SATELLITE_ROUND_TRIP_MS;
-        let remaining_ms = (deadline_ms.max(self.extended_until_ms.unwrap_or(0))
-            - context.clock_ms)
-            .max(query.timeout_ms.min(EXTENSION_LEAD_MS));
+        // A relay may give the destination up, which this node can now ask itself.
+        if is_direct(new_link) {
+            (self.connections).retain(|id| context.links.get(*id).is_some_and(is_direct));
+        }
+        let remaining_ms =
+            (deadline_ms - context.clock_ms).max(query.timeout_ms.min(EXTENSION_LEAD_MS));
         let query = CopyQuery {
             scope: self.destination.get_scope(context.identity.site),
-            timeout_ms: remaining_ms - HOP_TIMEOUT_MS - transit_ms,
+            timeout_ms: remaining_ms - HOP_TIMEOUT_MS - get_transit_ms(new_link.kind),
             ..query.clone()
         };
         let message = Message::RequestLookup {
@@ -145,10 +191,37 @@ impl Step {
         self.connections.truncate(MAX_CONNECTIONS - 1);
         self.connections.insert(0, connection);
         self.sent_ms = context.clock_ms;
-        // A new route shows that this side is not cut off, so its peer gets the time to answer.
-        if self.connections.len() > 1 || deadline_ms - context.clock_ms < transit_ms {
-            let until_ms = context.clock_ms + transit_ms + EXTENSION_LEAD_MS;
-            self.extended_until_ms = self.extended_until_ms.max(Some(until_ms));
-        }
     }
+}
+
+/// Whether the requester on `connection` has gone silent since `started_ms`. Beyond a one-way cut it still gets
+/// answers, and may reach the destinations that this node has given up.
+pub fn is_requester_cut_off(context: &Context, connection: ConnectionId, started_ms: i64) -> bool {
+    let silent_since_ms = context.clock_ms - REQUESTER_SILENCE_MS;
+    let link = context
+        .links
+        .get(connection)
+        .filter(|_| connection != LOOPBACK);
+    started_ms < silent_since_ms
+        && link.is_some_and(|link| match link.kind {
+            LinkKind::Site => {
+                (link.peer.as_ref()).is_some_and(|peer| context.membership.is_silent(peer.node))
+            }
+            _ => link.last_received_ms < silent_since_ms,
+        })
+}
+
+/// Whether `site` is ashore and has been silent for [`REDIAL_MS`]. Its links are dialled again all the time, so
+/// a step need not probe it. In a storm, each step would hold one of a rule's few candidates meanwhile.
+fn have_dials_failed(context: &Context, site: SiteId) -> bool {
+    let heard_ms = context.lag.heard_ms.get(&site).copied();
+    let reported_ms = get_received_site_status(context, site).map(|(_, time_ms)| time_ms);
+    let last_ms = heard_ms
+        .max(reported_ms)
+        .max(Some(context.lag.reconnected_ms));
+    !context.directory.is_vessel(site) && last_ms <= Some(context.clock_ms - REDIAL_MS)
+}
+
+fn get_transit_ms(kind: LinkKind) -> i64 {
+    i64::from(kind == LinkKind::Satellite) * SATELLITE_ROUND_TRIP_MS
 }

@@ -21,7 +21,7 @@ pub const MAX_ASKED_NODES: usize = 16;
 const MAX_ANSWER_ITEMS: usize = 1024;
 /// A request whose answer will be late still goes on, so that the next one finds the copies published.
 /// The lower limit ends loops.
-const TIMEOUT_LIMITS_MS: std::ops::Range<i64> = -2000..10_000;
+pub const TIMEOUT_LIMITS_MS: Range<i64> = -2000..10_000;
 
 pub struct Task {
     pub id: RequestId,
@@ -32,6 +32,8 @@ pub struct Task {
     pub deadline_ms: i64,
     /// When the requester was last told that the answer is late.
     pub notified_ms: Option<i64>,
+    /// Whether a step has ended because its destination was unreachable.
+    pub has_given_up: bool,
     pub open_steps: BTreeMap<RequestId, Step>,
     pub answer: CopyAnswer,
 }
@@ -68,6 +70,7 @@ impl Task {
             started_ms: context.clock_ms,
             deadline_ms: context.clock_ms + query.timeout_ms,
             notified_ms: None,
+            has_given_up: false,
             query,
             open_steps: BTreeMap::new(),
             answer: CopyAnswer::default(),

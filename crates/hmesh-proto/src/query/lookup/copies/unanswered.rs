@@ -88,7 +88,13 @@ impl UnansweredRequests {
                 step.destination,
                 Destination::Origin(..) | Destination::Site(_)
             );
-            !has_backlog || waited_ms < COPY_WAIT_MS || clock_ms - step.sent_ms < ANSWER_TIMEOUT_MS
+            let has_expired = has_backlog
+                && waited_ms >= COPY_WAIT_MS
+                && clock_ms - step.sent_ms >= ANSWER_TIMEOUT_MS;
+            if has_expired {
+                step.log_end(clock_ms, query, "stuck");
+            }
+            !has_expired
         });
     }
 

@@ -1,0 +1,15 @@
+# N161: a node that has just become a vessel's mirror answers without the vessel's recent events
+- Class: W
+- State: open
+- Found by: the simulator, seed 173 of the scenario `copies`
+- Test: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: the expected failure `a_new_mirror_asks_its_vessel`
+- Cost: none
+- Remaining: in the seconds after all mirrors of a vessel have failed together, a copy of one of its events can count as a second source by node
+
+All three mirrors crashed. 1.2 s later their successor answered a request for copies as complete and empty, from a replica that lacked events of 6 s before. It knew of no backlog yet.
+
+| option | finding |
+| --- | --- |
+| a mirror always asks its vessel | the seed passes, but the median over a satellite rose from 0.55 to 1.17 s, and five tests of failovers failed |
+| it asks during the first 10 s of its replica (in the code) | the seed still fails. Perhaps the node had the replica from an earlier time; that is not confirmed |
+| it asks until the vessel, or a mirror that was current, has confirmed its subscription | not built |
