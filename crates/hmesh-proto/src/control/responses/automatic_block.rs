@@ -43,7 +43,9 @@ pub fn derive_block(context: &mut Context, verdict: &[u8]) -> Option<BlockRecord
     let is_site_local = alert.entity.contains_key(SITE_FIELD);
     let sites = alert.evidence.iter().map(|item| item.site.clone());
     // An unblock thus ends the blocks of all verdicts of the episode, and of all that count earlier events.
-    let issued_at_ms = alert.evidence.first()?.time.0.min(alert.window.start.0);
+    let start_ms = alert.evidence.first()?.time.0.min(alert.window.start.0);
+    // Later commands are dated after this time, so events that are dated ahead must not raise it.
+    let issued_at_ms = start_ms.min(alert.detected_at.0);
     let end_ms = alert.event_time.0 + response.duration_ms;
     Some(BlockRecord {
         id: compute_hash(&hash_verdict(verdict)) as u32,
