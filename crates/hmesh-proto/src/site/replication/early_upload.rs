@@ -120,7 +120,9 @@ impl EarlyUpload {
                 first_offsets[&chunk]
             });
             let mut piece = (context.logs).read_chunk(chunk, |held| held.build_piece(chunk, start));
-            if self.is_peer_empty && self.certified_logs.insert(chunk.log) {
+            // A log that has just begun is unknown to any mirror.
+            let is_log_unknown = self.is_peer_empty || (chunk.index, start) == (0, 0);
+            if is_log_unknown && self.certified_logs.insert(chunk.log) {
                 piece.certificate =
                     (context.logs.get_origin(chunk.log)).map(|origin| origin.certificate.clone());
             }
