@@ -1,4 +1,4 @@
-//! Repeats the requests for copies and their answers in datagrams, on a satellite link.
+//! Repeats the requests for copies, their answers and a failover's messages in datagrams, on a satellite link.
 //!
 //! An alert waits for each. On the control stream, one lost packet delays all that follow it by over a
 //! round trip. The receiver takes the first of two equal messages (journal/design/uplink-failover.md).
@@ -9,9 +9,9 @@ use hmesh_api::{Channel, ConnectionId, Lookup, LookupAnswer, NetworkCommand};
 use hmesh_correlate::{Rate, TokenBucket};
 
 use super::urgent::COPY_DELAY_MS;
-use super::{LinkKind, Links};
+use super::{LinkKind, Links, is_dialled};
 use crate::encoding::compute_hash;
-use crate::wire::Message;
+use crate::wire::{Message, Purpose, SyncMessage};
 
 /// A witness of about 20 events.
 const MAX_MESSAGE_BYTES: usize = 600;
@@ -32,6 +32,8 @@ pub(super) struct Repeats {
     budget: TokenBucket,
     /// The messages that have arrived once.
     received_hashes: VecDeque<u64>,
+    /// Whether a gateway's subscription has arrived.
+    has_subscription: bool,
 }
 
 fn is_repeated(message: &Message, payload: &[u8]) -> bool {
@@ -41,6 +43,7 @@ fn is_repeated(message: &Message, payload: &[u8]) -> bool {
             Message::LookupAnswer(_, Some(answer)) => {
                 matches!(&**answer, LookupAnswer::Copies(answer) if !answer.is_pending)
             }
+            Message::MirrorSilent(_) => true,
             _ => false,
         }
 }
@@ -59,7 +62,21 @@ impl Links {
         payload: &[u8],
     ) {
         let clock_ms = self.clock_ms;
-        if is_repeated(message, payload)
+        // A later `Subscribe` can equal an earlier one, so its repetition is a message of its own.
+        let subscription = match message {
+            Message::Sync(
+                _,
+                SyncMessage::Subscribe {
+                    purpose: Purpose::Uplink,
+                    covered,
+                },
+            ) if is_dialled(connection) && payload.len() <= MAX_MESSAGE_BYTES => {
+                Some(Message::RepeatedSubscription(covered.clone()).encode())
+            }
+            _ => None,
+        };
+        let payload = subscription.as_deref().unwrap_or(payload);
+        if (subscription.is_some() || is_repeated(message, payload))
             && self
                 .get(connection)
                 .is_some_and(|link| link.time_scale == 1)
@@ -100,6 +117,24 @@ impl Links {
         message: &Message,
         payload: &[u8],
     ) -> bool {
+        let is_repetition = matches!(message, Message::RepeatedSubscription(_));
+        if is_repetition
+            || matches!(
+                message,
+                Message::Sync(
+                    _,
+                    SyncMessage::Subscribe {
+                        purpose: Purpose::Uplink,
+                        ..
+                    }
+                )
+            )
+        {
+            // The stream's copy always counts, since an `Unsubscribe` may precede it there.
+            let is_known = (self.get_repeats(connection))
+                .is_none_or(|repeats| std::mem::replace(&mut repeats.has_subscription, true));
+            return is_repetition && is_known;
+        }
         if !is_repeated(message, payload) {
             return false;
         }

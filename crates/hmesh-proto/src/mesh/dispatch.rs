@@ -22,7 +22,7 @@ use crate::site::tree::{
     broadcast_suspicion, handle_addresses_request, handle_archived_request, handle_members_hash,
     handle_members_request, handle_summary_request, request_members,
 };
-use crate::wire::{Decoder, Fragment, Message, Priority, SiteMessage, SummaryReply, SyncMessage};
+use crate::wire::{Decoder, Fragment, Message, Priority, Purpose, SiteMessage, SummaryReply, SyncMessage};
 
 /// With more than this waiting for the disk, peers' entries are refused.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
@@ -95,6 +95,11 @@ impl Mesh {
             Message::Pong(sent_ms) => self.context.links.handle_pong(connection, sent_ms),
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
             Message::Urgent { fragment, .. } => self.handle_fragment(connection, fragment),
+            Message::RepeatedSubscription(covered) => {
+                let purpose = Purpose::Uplink;
+                let subscription = SyncMessage::Subscribe { purpose, covered };
+                self.route_message(connection, Message::Sync(peer.site, subscription))
+            }
             Message::UrgentParity(parity) => {
                 let flow = self.context.links.get_urgent_flow(connection);
                 if let Some(fragment) = flow.and_then(|flow| flow.restore_fragment(parity)) {

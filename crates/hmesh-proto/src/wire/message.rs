@@ -506,6 +506,9 @@ pub enum Message {
     /// Asks for a `Pong` with the same value, which is the sender's clock. Releases before 0.3.3 skip it.
     Ping(i64),
     Pong(i64),
+    /// A datagram with the `covered` of a gateway's `Subscribe`. It counts only on a link on which none has
+    /// arrived. Releases before 0.3.3 skip it.
+    RepeatedSubscription(Coverage),
 }
 
 impl Message {
@@ -567,7 +570,6 @@ impl Message {
 
     pub fn get_channel(&self) -> Channel {
         match (self, self.get_priority()) {
-            (Message::UrgentParity(_), _) => Channel::Datagram,
             (
                 Message::Heartbeat { .. }
                 | Message::Urgent { .. }
@@ -575,6 +577,7 @@ impl Message {
                 | Message::Pong(_),
                 None,
             ) => Channel::Datagram,
+            (Message::UrgentParity(_) | Message::RepeatedSubscription(_), _) => Channel::Datagram,
             (_, None) => Channel::Control,
             (_, Some(Priority::Live)) => Channel::Live,
             (_, Some(Priority::Backlog)) => Channel::Backlog,
