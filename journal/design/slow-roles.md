@@ -81,6 +81,7 @@ Any added probe changes the simulator's later random draws, and several tests ar
 | all, with 7, 5 or 3 pings | `random_faults_break_no_promise`: a satellite p99 of 6,783, 6,062 and 6,073 ms |
 | vessels | `a_storm_of_ten_times_the_link_leaves_other_rules_timely`: 5,098 ms on a vessel of four nodes, against 2,316 without the probe |
 
-The probe is now limited to vessels of over five nodes. In a smaller one, the standby's ordinary cycle reaches the gateway in four seconds. That limit was
-chosen after these failures, so the passing tests are no evidence of a shorter tail. On the vessel of twelve, the groups of nine seeds give 2,039, 4,123 and 4,709 ms with
+Release 0.3.2 limited the probe to vessels of over five nodes, only because that variant passed. On the vessel of twelve, the groups of nine seeds gave 2,039, 4,123 and 4,709 ms with
 slow roots, 2,711 to 4,437 ms when the mirror fails, and 2,403 to 3,631 ms when the gateway fails. Only the first is a gain.
+
+Every vessel now has the probe. Both tests pass with it, but the storm's slowest alert still takes 4.3 to 4.9 s ([N110](../bugs/detection/N110-marginal-failover-latency.md)).

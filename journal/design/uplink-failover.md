@@ -62,3 +62,24 @@ In the runs of the last attempt, one failure of a single mirror had a p99 of 3.0
 ## Lost packets after a failover
 
 A failover takes 2.2 to 2.7 s for an alert that asks the shore for copies. Traces of nine slow seeds showed what made some take a second more.
+
+| cause | fix |
+| --- | --- |
+| One lost request for copies or answer held up all that followed it on the control stream. | 10. Each is repeated in a datagram after 120 ms. |
+| The verdicts that follow a failover fill half of the smallest window, which switched off the second urgent datagram. | 11. A busy link sends the parity of up to eight fragments instead. |
+| An urgent verdict overtook its log's certificate on the live stream, and was refused. | 12. It repeats a certificate that is in flight. |
+| The early upload had no certificate for a log that had just begun. | 13. It has one. |
+| After a change of gateway, the former mirror sent requests to the dead one for 4 s. They follow the vessel's report, which was relayed only at its next refresh. | 14. The first report of a new uplink is relayed at once. |
+| A lost `Subscribe` made the mirror drop the early upload, and cost 1.2 s. A lost `MirrorSilent` cost 0.5 s. | 15. Both are repeated in a datagram. |
+
+Simulated p99 in ms, for groups of nine seeds from seed 0. The limits are 3,000 for the gateway and 3,300 for the mirror.
+
+| changes, cumulative | gateway | mirror |
+| --- | --- | --- |
+| none | 2,403, 2,984, 2,684, 3,631 | 3,201, 3,394, 2,711, 2,748 |
+| 10, 11 and [those for a heal](uplink-after-a-heal.md) | 2,272, 2,422, 2,287, 2,602 | 3,377, 3,048, 3,056, 3,333 |
+| 12 and 14 | 2,272 | 3,239 |
+| 13 | | 3,239, 3,473, 2,691 |
+ROW15
+One seed with a stall decides its group's p99. So 12 and 13 show better in the number of seeds whose slowest alert took 2.9 s or more when the mirror failed: 16 of the first 27 before them, and 4 after.
+Change 14 shortened the slowest alert of a metered vessel from 9.6 to 6.3 s, in one seed ([N121](../bugs/detection/N121-metered-vessel-after-a-failure.md)).

@@ -166,7 +166,7 @@ A list has one value for each run, and a range covers the three. The median node
 | bytes to other sites for each observation | 342 to 376 | **275 to 290** |
 | last late alert, s | 7.4, 7.5, 8.8 | 4.7, 6.5, 6.4 |
 
-The p99 is a regression, in the alerts that cross a satellite link. It was not traced. Two runs of 0.3.2 fail the check of 5 s.
+The p99 is a regression, in the alerts that cross a satellite link. It was [traced later](../design/uplink-after-a-heal.md). Two runs of 0.3.2 fail the check of 5 s.
 
 These were measured only on 0.3.2:
 

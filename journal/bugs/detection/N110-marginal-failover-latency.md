@@ -1,14 +1,12 @@
-# N110: the simulated p99 after the loss of an uplink's mirror is at its test's limit
+# N110: some simulated latencies of the uplink are near their tests' limits
 - Class: P
-- State: open
+- State: partly fixed
 - Found by: the simulator
-- Test: `crates/hmesh-sim/tests/simulation/failover.rs`: `alerts_stay_timely_when_the_uplinks_mirror_fails` passes on its own seeds; none fails
-- Cost: none
+- Test: `crates/hmesh-sim/tests/simulation/failover.rs`: `alerts_stay_timely_when_the_gateway_fails`, `alerts_stay_timely_when_the_uplinks_mirror_fails`; `crates/hmesh-sim/tests/simulation/overload.rs`: `a_storm_of_ten_times_the_link_leaves_other_rules_timely`
+- Cost: a second datagram for each request for copies over a satellite, and the parity of urgent datagrams
+- Remaining: the storm test's slowest alert takes 4.3 to 4.9 s, against a limit of 5 s. A packet of ordinary evidence that is lost twice gave 5.0 s in one of 36 seeds of the mirror's test
 
-The test requires a p99 of 3,300 ms over seeds 0 to 8. On 2ba10673, those and the next three groups of nine seeds give 2,928, 3,142, 3,569 and 2,913 ms. A change that only added one write of a file gave 3,559, 2,768, 3,166 and 3,103 ms,
-and so failed it. That write was unnecessary and was removed, and the test passed again. The system is no faster for that. The promise of 5 s holds in all 72 runs.
+The failover tests require a p99 of 3,000 and 3,300 ms over nine seeds. A failover itself takes 2.2 to 2.7 s, and one lost packet added about a second. So on 0.3.2, one or two of four groups of
+nine seeds exceeded a limit, and unrelated changes failed the tests. [The messages of a failover now survive one loss](../../design/uplink-failover.md#lost-packets-after-a-failover).
 
-In the one trace that was read, the new mirror was still asking the vessel for copies 5 s after the failure. A witness by node then needs several satellite round trips in a row, and one stall of the link delays all of them.
-
-The same holds for `alerts_stay_timely_when_the_gateway_fails`, whose limit is 3,000 ms. With leaves, both tests failed (3,029 and 3,315 ms). They pass since the
-gateway is [probed each second](../../design/slow-roles.md#the-standby-probes-the-gateway), but by chance: of eight groups of nine seeds, three exceed the gateway's limit and two the mirror's.
+The storm's slow alerts have one event on the vessel and one ashore. They were not traced.
