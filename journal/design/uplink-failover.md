@@ -80,6 +80,7 @@ Simulated p99 in ms, for groups of nine seeds from seed 0. The limits are 3,000 
 | 10, 11 and [those for a heal](uplink-after-a-heal.md) | 2,272, 2,422, 2,287, 2,602 | 3,377, 3,048, 3,056, 3,333 |
 | 12 and 14 | 2,272 | 3,239 |
 | 13 | | 3,239, 3,473, 2,691 |
-ROW15
-One seed with a stall decides its group's p99. So 12 and 13 show better in the number of seeds whose slowest alert took 2.9 s or more when the mirror failed: 16 of the first 27 before them, and 4 after.
+| 15 | 2,450 | 2,741, 3,006, 2,770 |
+
+One seed with a stall decides its group's p99. So 12 and 13 show better in the number of seeds whose slowest alert took 2.9 s or more when the mirror failed: 16 of the first 27 before them, and 4 after. With 15 it is 10, so that count is noisy too, but no group exceeds the limit.
 Change 14 shortened the slowest alert of a metered vessel from 9.6 to 6.3 s, in one seed ([N121](../bugs/detection/N121-metered-vessel-after-a-failure.md)).

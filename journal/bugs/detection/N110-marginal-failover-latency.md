@@ -9,4 +9,3 @@
 The failover tests require a p99 of 3,000 and 3,300 ms over nine seeds. A failover itself takes 2.2 to 2.7 s, and one lost packet added about a second. So on 0.3.2, one or two of four groups of
 nine seeds exceeded a limit, and unrelated changes failed the tests. [The messages of a failover now survive one loss](../../design/uplink-failover.md#lost-packets-after-a-failover).
 
-The storm's slow alerts have one event on the vessel and one ashore. They were not traced.

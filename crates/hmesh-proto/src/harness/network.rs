@@ -86,7 +86,9 @@ impl Route {
     /// piece once.
     fn decode_payload(&mut self, message: Message) -> Option<Payload> {
         Some(match message {
-            Message::Urgent { is_copy: false, .. } | Message::UrgentParity(_) | Message::RepeatedSubscription(_) => return None,
+            Message::Urgent { is_copy: false, .. }
+            | Message::UrgentParity(_)
+            | Message::RepeatedSubscription(_) => return None,
             Message::Urgent { fragment, .. } => {
                 let batch = self.urgent_flow.receive_fragment(fragment)?.pop()?;
                 let (decoder, mut input) = (&mut self.urgent_flow.decoder, &batch[..]);

@@ -22,7 +22,9 @@ use crate::site::tree::{
     broadcast_suspicion, handle_addresses_request, handle_archived_request, handle_members_hash,
     handle_members_request, handle_summary_request, request_members,
 };
-use crate::wire::{Decoder, Fragment, Message, Priority, Purpose, SiteMessage, SummaryReply, SyncMessage};
+use crate::wire::{
+    Decoder, Fragment, Message, Priority, Purpose, SiteMessage, SummaryReply, SyncMessage,
+};
 
 /// With more than this waiting for the disk, peers' entries are refused.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
