@@ -12,17 +12,17 @@ The host was shared and saturated, and 200 nodes measured only that. The traces 
 
 ## Where the slow alerts waited
 
-Every alert over 2.1 s was completed within 11 s of the heal, on the side that had never been cut off. Ashore, most took under 1 s from their last fact to the console. The vessel needs 25 of the link's 64 kB/s,
-and at the heal one vessel's gateways handed the transport 470 kB within 4 s. The shore had most of that already.
+In the run of 60 nodes, every alert over 2.1 s was completed within 11 s of the heal, on the side that had never been cut off. The cross-site ones waited for the vessel's summaries, facts or proofs. The vessel needs 25 of the link's 64 kB/s,
+and at the heal one vessel's gateways handed the transport 460 kB within 4 s. The shore had most of that already.
 
 | cause | in the trace | fix |
 | --- | --- | --- |
 | The gateway followed the first mirror that reported the heal, or the console's return. | Another mirror of the same site was 0.3 s ahead. Each change cost about 60 kB, and a connection that starts at 8 kB/s beside the old one. | The majority of a site is one side. A mirror whose reach has not fallen is kept for 4 s. |
-| Both gateways uploaded the other side's backlog. | The tree delivered it 1.1 s before the mirror's `Omit`. 200 kB were in the transport by then. | Old entries of members that were silent, and all old entries on a demoted gateway, wait 3 s. The mirror reports while its own backlog arrives. |
+| Both gateways uploaded the other side's backlog. | The tree delivered it 1.1 s before the mirror's `Omit`. 190 kB were in the transport by then. | Old entries of members that were silent, and all old entries on a demoted gateway, wait 3 s. The mirror reports while its own backlog arrives. |
 | A mirror answered the subscription again when a transfer began. | The upload restarted, with the last 10 s on the live channel. | It sends an `Omit`. |
 | An upload that had ended kept its queue. | 125 kB still competed with its successor. | Over 48 kB close the link. |
 | An urgent fact pulled its key's earlier chunks, which the shore had. | 36 kB in one second, each sent twice. | Deferred chunks stay deferred. |
-| A preview omitted the backlog that the transport had accepted. | 107 kB waited there for 10 s behind live data, and the alerts that needed them took 17 s. | Unacknowledged backlog counts as waiting, and can be requested. |
+| A preview omitted the backlog that the transport had accepted. | 107 kB waited there for 10 s behind live data, in a run of 200 nodes whose slowest alerts took 17 s. | Unacknowledged backlog counts as waiting, and can be requested. |
 | A preview never ended under load. It suspends urgent uploads while a quarter of the window is in flight, and counted that as waiting evidence. | It lasted from the second second of the load to its end. | Both need a backlog, or a flush that left something behind. |
 
 The congestion controller took the other gateway's queue for a slower link, halved its rate, and needed 5 s to recover. Requests for copies and failovers had no part in these alerts.

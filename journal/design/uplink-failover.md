@@ -61,7 +61,7 @@ In the runs of the last attempt, one failure of a single mirror had a p99 of 3.0
 
 ## Lost packets after a failover
 
-A failover takes 2.2 to 2.7 s for an alert that asks the shore for copies. Traces of nine slow seeds showed what made some take a second more.
+A failover takes 2.2 to 2.7 s for an alert that asks the shore for copies. Traces of the slow seeds showed what made some take a second more.
 
 | cause | fix |
 | --- | --- |
@@ -82,5 +82,5 @@ Simulated p99 in ms, for groups of nine seeds from seed 0. The limits are 3,000 
 | 13 | | 3,239, 3,473, 2,691 |
 | 15 | 2,450 | 2,741, 3,006, 2,770 |
 
-One seed with a stall decides its group's p99. So 12 and 13 show better in the number of seeds whose slowest alert took 2.9 s or more when the mirror failed: 16 of the first 27 before them, and 4 after. With 15 it is 10, so that count is noisy too, but no group exceeds the limit.
+One seed with a stall decides its group's p99. So 12 and 13 show better in the number of seeds whose slowest alert took 2.9 s or more when the mirror failed: 18 of the first 27 before them, and 4 after. With 15 it is 10, so that count is noisy too, but no group exceeds the limit.
 Change 14 shortened the slowest alert of a metered vessel from 9.6 to 6.3 s, in one seed ([N121](../bugs/detection/N121-metered-vessel-after-a-failure.md)).
