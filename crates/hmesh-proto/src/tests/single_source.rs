@@ -259,10 +259,15 @@ fn an_alert_is_marked_although_its_episode_has_a_huge_number_of_facts() {
 
 #[test]
 fn an_alert_of_a_removed_rule_is_marked_if_its_source_is_among_many_flooded_nodes() {
-    // The console asks the nodes in the order of their sites' ids, so the absent one is the 19th.
-    let mut names = ["port-a", "port-b"];
-    names.sort_by_key(|name| hmesh_identity::SiteId::from_name(name));
-    let (mut fleet, absent) = raise_alert_during_cut(&[(names[0], 20), (names[1], 1)], 0..300);
+    // The console asks the nodes in the order of their ids, and the absent one is the last in the role order.
+    let is_absent_node_asked_last = |site: &String| {
+        let nodes = (0..20)
+            .map(|index| hmesh_identity::NodeId::from_names(site, &format!("{site}-{index}")));
+        nodes.clone().max() == nodes.max_by_key(|node| crate::placement::compute_role_key(*node))
+    };
+    let mut sites = (0..).map(|index| format!("port{index}"));
+    let site = sites.find(is_absent_node_asked_last).unwrap();
+    let (mut fleet, absent) = raise_alert_during_cut(&[(&site, 20)], 0..300);
     (2..absent).for_each(|host| submit_host_events(&mut fleet, host, ONE_HOST, 150..300));
     assert_eq!(count_marks_after_rule_removal(fleet), 1);
 }
