@@ -59,6 +59,10 @@
 |  | [outputs](design/outputs.md) | what an output may call delivered |
 |  | [one-sender](design/one-sender.md) | one sender for each message, among consoles and nodes |
 |  | [blocks](design/blocks.md) | blocking an address on every firewall |
+|  | [automatic-blocks](design/automatic-blocks.md) | a block from a verdict that every node checks |
+|  | [notes-on-board](design/notes-on-board.md) | an incident's notes reach its vessel |
+|  | [audit-trail](design/audit-trail.md) | the audit trail and single sign-on |
+|  | [incident-export](design/incident-export.md) | an incident's archive |
 |  | [entity-scan](design/entity-scan.md) | lookups without an index |
 |  | [entity-lookups](design/entity-lookups.md) | asking the fleet about an entity |
 |  | [alert-store](design/alert-store.md) | the alert store and its search |
@@ -77,11 +81,15 @@
 |  | [verdict-relay](design/verdict-relay.md) | verdicts behind a small server |
 |  | [revocation](design/revocation.md) | what a revocation keeps |
 |  | [join-tokens](design/join-tokens.md) | enrolling a node with one command |
+|  | [renewal](design/renewal.md) | renewing certificates through the mesh |
+|  | [reload](design/reload.md) | changing inputs and outputs without a restart |
 |  | [transport](design/transport.md) | the cost of QUIC on an idle node |
 |  | [protocol-structure](design/protocol-structure.md) | the protocol's parts |
 | Uplinks | [uplink](design/uplink.md) | the uplink's bytes on real processes |
 |  | [urgency](design/urgency.md) | an alert crosses the satellite once |
 |  | [uplink-failover](design/uplink-failover.md) | the slowest alert when an end fails |
+|  | [uplink-after-a-heal](design/uplink-after-a-heal.md) | what delayed alerts after the heal of a split vessel |
+|  | [tcp-fallback](design/tcp-fallback.md) | TCP where UDP is blocked |
 |  | [backlog-outlines](design/backlog-outlines.md) | which part of a backlog went first, until 0.3.1 |
 |  | [previews](design/previews.md) | summaries ahead of waiting evidence, and the daily budget |
 |  | [link-sharing](design/link-sharing.md) | storms and floods on a vessel's link |
@@ -107,6 +115,12 @@
 |  | [soak](measurements/soak.md) | what grows in two hours |
 |  | [production-at-scale](measurements/production-at-scale.md) | the production load at scale |
 |  | [where-the-time-goes](measurements/where-the-time-goes.md) | an alert's latency in the whole fleet |
+|  | [dense-and-wide-fleets](measurements/dense-and-wide-fleets.md) | 6,000 nodes at 10% matching, and 976 sites |
+|  | [central-correlator](measurements/central-correlator.md) | against a central correlator on a satellite link |
 |  | [baseline](measurements/baseline.md) | the first figures |
 |  | [release-0.1-figures](measurements/release-0.1-figures.md) | the figures of release 0.1 |
 |  | [release-0.2-figures](measurements/release-0.2-figures.md) | release 0.2 against 0.1 |
+|  | [earlier-uplink-figures](measurements/earlier-uplink-figures.md) | the uplink, up to 0.3.2 |
+|  | [earlier-outage-figures](measurements/earlier-outage-figures.md) | late alerts after an outage, up to 0.3.2 |
+|  | [earlier-disk-figures](measurements/earlier-disk-figures.md) | old and full disks, up to 0.3.2 |
+|  | [earlier-fleet-figures](measurements/earlier-fleet-figures.md) | latency and cost of whole fleets, up to 0.3.2 |
