@@ -48,3 +48,27 @@ So three classes exceed P2's 5 s. The samples include the alerts by node to whic
 
 All three missed alerts were on metered vessels, where no backlog follows to repair what a preview omits. Running seeds 339 and 886 again after their fixes showed two missed findings,
 [N172](../bugs/detection/N172-late-event-of-an-old-finding.md) and N173. Any change moves a seed's timing, so each fix has a scripted test, which was run with and without it.
+
+## Seeds 10,000 to 10,199 after those fixes
+
+The build was f1119602 with the fixes of N101 and N170 to N174, and without later fixes of requests for copies. A saturated host allowed only 200 of the planned 2,000 seeds. None failed, in 7,267 episodes.
+At the earlier rate, 200 seeds pass one time in four, so this shows no improvement. Three classes still exceed P2's 5 s.
+
+| class | samples | median, ms | p99, ms | maximum, ms |
+| --- | --- | --- | --- | --- |
+| site | 1,448 | 95 | 4,255 | 18,731 |
+| shore | 169 | 389 | 10,362 | 24,120 |
+| satellite | 309 | 1,043 | 5,289 | 7,096 |
+| near a fault | 1,301 | 711 | 5,882 | 24,120 |
+| withheld | 14 | 1,044 | 2,655 | 2,655 |
+
+## Undoing old fixes
+
+Each run had only the named feature. One failed seed of each kind was run again with the fix, and passed.
+
+| undone | feature | failed seeds |
+| --- | --- | --- |
+| T38: an index excludes revoked facts | `revocation` | 1 of 12 |
+| T74: a mirror refills a vessel | `site-disks` | 8 of 26 |
+| K7: a new pack derives facts from the stored logs | `publication` or `pack-sequences` | 0 of 26. The simulated rules may share all their postings, and so need no derivation |
+| T48: expired evidence is a gap | `short-retention` | 0 of 8 |
