@@ -242,6 +242,11 @@ fn data_directories_of_release_0_3_2_open_without_loss() {
     check_fixture(&Path::new(DIRECTORY).join("v3-0.3.2"), false);
 }
 
+#[test]
+fn data_directories_of_release_0_3_3_open_without_loss() {
+    check_fixture(&Path::new(DIRECTORY).join("v3-0.3.3"), false);
+}
+
 /// Publishes a copy of the fixtures' rules, because the command writes to their files.
 fn publish_rules(fleet: &Fleet) {
     let directory = tempfile::tempdir().unwrap();
