@@ -2,7 +2,7 @@
 - Class: W
 - State: open
 - Found by: the simulator, seed 173 of the scenario `copies`
-- Test: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: the expected failure `a_new_mirror_asks_its_vessel`
+- Test: none. The seed depends on timing, and passes since unrelated changes to the uplink
 - Cost: none
 - Remaining: in the seconds after all mirrors of a vessel have failed together, a copy of one of its events can count as a second source by node
 

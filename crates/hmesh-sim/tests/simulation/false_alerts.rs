@@ -50,13 +50,6 @@ fn a_gateway_that_has_just_returned_asks_the_shore() {
     assert_no_false_alert(generate_copies(112));
 }
 
-/// journal/bugs/detection/N161-mirror-answers-before-its-backlog.md
-#[test]
-#[should_panic(expected = "breaks P1")]
-fn a_new_mirror_asks_its_vessel() {
-    assert_no_false_alert(generate_copies(173));
-}
-
 #[test]
 fn an_answer_from_beyond_a_one_way_cut_is_partial() {
     assert_no_false_alert(generate_copies(207));
