@@ -105,7 +105,11 @@ fn find_verdict(fleet: &Fleet, rule: &str) -> Vec<u8> {
         } => (alert.rule == rule).then(|| proof.clone()),
         _ => None,
     });
-    proof.unwrap()
+    // A proof continues with the verdicts that it follows.
+    let proof = proof.unwrap();
+    let mut appendix = &proof[..];
+    Verdict::take(&mut appendix).unwrap();
+    proof[..proof.len() - appendix.len()].to_vec()
 }
 
 /// Makes `host` copy `verdict` without a check.

@@ -238,8 +238,8 @@ fn two_verdict_entries_at_one_position_cancel_nothing() {
     let verdict = build_verdict(&key, fleet.prove_own_evidence(&[0, 1])).sign(&credentials);
     fleet.inject_piece(forger, 0, &sign_verdict_log(&credentials, 1, &verdict));
     fleet.expect_alert(&key, TIMELY_MS);
-    // The gateway sends the refused entry again once before the alert.
-    assert_eq!(fleet.count_drops(3, "record_conflict"), 2);
+    // The gateway sends the refused entry again after 0.5 and 1.2 s, while the new mirror asks the vessel for copies.
+    assert_eq!(fleet.count_drops(3, "record_conflict"), 3);
     assert_eq!(
         fleet.list_quarantine_reasons(),
         [VerdictError::Malformed.to_string()]
