@@ -140,6 +140,8 @@ pub struct Directory {
     pub stored_hash: u64,
     /// Whether this console started with verdicts, or has since caught up with the sites in reach.
     pub is_console_ready: bool,
+    /// Whether this vessel's node started with an empty disk, and may still lack blocks of the shore.
+    pub awaits_shore_blocks: bool,
     /// The last addresses of each configured host name.
     pub resolved: BTreeMap<String, Vec<SocketAddr>>,
     /// The names whose last lookup failed.

@@ -247,6 +247,7 @@ impl Mesh {
         self.report_stored(reported);
         if is_vessel_node(&self.context.identity) {
             self.shore_contact.load_report(&mut self.context);
+            self.responses.load_refill_state(&mut self.context);
         }
         if self.context.identity.role == Role::Node {
             self.context.membership.ping_contacts();
@@ -578,6 +579,13 @@ impl Mesh {
         if self.control.has_newest_pack() {
             self.responses
                 .reconcile_responses(context, &self.replicator);
+            let has_met_mirror = self.shore_contact.has_met_mirror();
+            self.responses.reconcile_refill(
+                context,
+                &mut self.replicator,
+                has_met_mirror,
+                |context| self.control.find_min_block_issue_ms(context).is_some(),
+            );
         }
         self.verdict_copier
             .reconcile_copies(context, &mut self.responses);

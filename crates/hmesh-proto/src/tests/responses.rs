@@ -186,6 +186,10 @@ fn events_that_are_dated_ahead_block_at_once_and_an_unblock_ends_that() {
 #[test]
 fn a_block_follows_the_pack_the_fleet_s_addresses_and_a_revocation() {
     let mut fleet = Fleet::start_with_leaves(&SITES);
+    // In a fleet without blocks, a new vessel serves its empty list only after 10 s of uplink.
+    fleet.run_until(20_000, |fleet| {
+        (0..=fleet.console).all(|host| fleet.get_mesh(host).has_automatic_blocks())
+    });
     publish_rules(&mut fleet, &[format_rule("guess", "", "failure", 2)]);
     let seed_address = get_address(0).ip().to_string();
     for address in [ATTACKER, &seed_address] {
@@ -380,5 +384,93 @@ fn a_node_writes_only_a_bounded_number_of_entries_and_only_for_its_own_vessel() 
     assert_eq!(
         accept_piece(&sign_entry(RESPONSE_SCOPE, 2), 0),
         Some(Refusal::Unauthorized)
+    );
+}
+
+/// Wipes every node of the first vessel while it is cut off, and checks each list that it serves afterwards.
+fn assert_no_partial_list_after_wipe(mut fleet: Fleet, block_count: usize) {
+    let vessel = 2..7;
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(list_blocked(&mut fleet, VESSEL[0]).len(), block_count);
+    fleet.network.isolated = [0, 1, 8, fleet.console].into();
+    for is_wiped in [true, false] {
+        vessel.clone().for_each(|host| fleet.stop_host(host));
+        for host in vessel.clone() {
+            if is_wiped {
+                fleet.hosts[host].storage = Default::default();
+            }
+            fleet.restart_host(host);
+        }
+        fleet.run_for(15_000);
+        for host in vessel.clone() {
+            assert!(!fleet.get_mesh(host).has_automatic_blocks(), "host {host}");
+        }
+    }
+    fleet.network.isolated.clear();
+    fleet.run_until(60_000, |fleet| {
+        let mut serving = Vec::from_iter(vessel.clone());
+        serving.retain(|host| fleet.get_mesh(*host).has_automatic_blocks());
+        for &host in &serving {
+            assert_eq!(list_blocked(fleet, host).len(), block_count, "host {host}");
+        }
+        serving.len() == vessel.len()
+    });
+
+    // A single wiped node needs only its peers on board.
+    fleet.network.isolated = [0, 1, 8, fleet.console].into();
+    fleet.stop_host(VESSEL[1]);
+    fleet.hosts[VESSEL[1]].storage = Default::default();
+    fleet.restart_host(VESSEL[1]);
+    fleet.run_until(30_000, |fleet| {
+        fleet.get_mesh(VESSEL[1]).has_automatic_blocks()
+    });
+    assert_eq!(list_blocked(&mut fleet, VESSEL[1]).len(), block_count);
+}
+
+#[test]
+fn a_wiped_vessel_serves_no_list_until_it_has_all_automatic_blocks() {
+    let mut fleet = start_fleet();
+    for index in 1..=20 {
+        submit_failures(&mut fleet, &[0, 8], &format!("203.0.113.{index}"));
+    }
+    assert_no_partial_list_after_wipe(fleet, 20);
+}
+
+#[test]
+fn a_wiped_vessel_serves_no_list_until_it_has_all_manual_blocks() {
+    let mut fleet = Fleet::start_with_leaves(&SITES);
+    let block = ControlCommand::Block {
+        list: BlockList::new("source.ip", [ATTACKER]).unwrap(),
+        expires_at_ms: fleet.now.unix_ms + DAY_MS,
+        site_names: Vec::new(),
+    };
+    fleet.submit_command(0, block).unwrap();
+    assert_no_partial_list_after_wipe(fleet, 1);
+}
+
+#[test]
+#[should_panic(expected = "N220")]
+fn an_unblock_ends_a_later_verdict_of_an_episode_that_is_dated_ahead() {
+    let mut fleet = start_fleet();
+    let time_ms = fleet.now.unix_ms + 5 * HOUR_MS;
+    submit_dated_failures(&mut fleet, &VESSEL, ATTACKER, time_ms);
+    fleet.run_for(TIMELY_MS);
+    let unblock = ControlCommand::Unblock(BlockList::new("source.ip", [ATTACKER]).unwrap());
+    fleet.submit_command(0, unblock).unwrap();
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &[]);
+    let body = Verdict::decode(&find_verdict(&fleet, "guess"))
+        .unwrap()
+        .body;
+    let detected_ms = fleet.now.unix_ms;
+    let second_verdict = VerdictBody {
+        detected_ms,
+        ..body
+    }
+    .sign(&fleet.get_credentials(0));
+    append_copy(&mut fleet, 0, second_verdict);
+    assert!(
+        list_blocked(&mut fleet, 0).is_empty(),
+        "N220: the block has returned"
     );
 }

@@ -6,6 +6,7 @@
 
 mod automatic_block;
 mod copier;
+mod refill;
 mod subscriptions;
 
 use std::collections::BTreeMap;
@@ -71,6 +72,8 @@ pub struct Responses {
     is_synchronized: bool,
     /// When this process started to await that.
     awaited_since_ms: Option<i64>,
+    /// Whether this node started without the shore's blocks, and has yet to tell its peers that it has them.
+    is_refill_unannounced: bool,
     blocks: BTreeMap<VerdictHash, Arc<BlockRecord>>,
     annotations: BTreeMap<Position, Arc<SharedAnnotation>>,
     /// The time after which no entry of each log has an effect.

@@ -333,10 +333,13 @@ impl Replicator {
         if !outbound.has_pending(priority)
             && !std::mem::replace(&mut outbound.is_caught_up[priority as usize], true)
         {
-            let caught_up = SyncMessage::CaughtUp {
-                priority,
-                is_ready: context.membership.is_ready(),
+            let is_ready = match outbound.purpose {
+                Purpose::Responses if context.directory.is_vessel(context.identity.site) => {
+                    !context.directory.awaits_shore_blocks
+                }
+                _ => context.membership.is_ready(),
             };
+            let caught_up = SyncMessage::CaughtUp { priority, is_ready };
             context
                 .links
                 .send(connection, Message::Sync(site, caught_up));

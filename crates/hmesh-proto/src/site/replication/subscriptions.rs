@@ -54,11 +54,8 @@ impl Replicator {
     }
 
     /// Sends `CaughtUp` again to every subscriber to this node's site.
-    pub fn repeat_caught_up(&mut self, context: &mut Context) {
-        for (key, outbound) in self
-            .outbound
-            .range_mut(get_site_keys(context.identity.site))
-        {
+    pub fn repeat_caught_up(&mut self, context: &mut Context, site: SiteId) {
+        for (key, outbound) in self.outbound.range_mut(get_site_keys(site)) {
             outbound.is_caught_up = [false; 2];
             context.links.schedule_flush(key.1, Urgency::Immediate);
         }

@@ -167,7 +167,7 @@ impl Tree {
             tracing::info!("caught up with the site");
             context.membership.announce_ready();
             // Subscribers that caught up earlier wait for a `CaughtUp` from a ready server.
-            replicator.repeat_caught_up(context);
+            replicator.repeat_caught_up(context, site);
         }
     }
 

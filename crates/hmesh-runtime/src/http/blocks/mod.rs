@@ -71,7 +71,7 @@ impl Blocks {
                 None if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
                 None => {
                     return Err(ApiError::unavailable(
-                        "the server is still loading the automatic blocks",
+                        "the server is still loading or receiving the blocks",
                     ));
                 }
             }
