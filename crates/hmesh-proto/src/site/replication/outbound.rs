@@ -295,6 +295,12 @@ impl Outbound {
         !self.verdicts[Priority::Backlog as usize].is_empty()
     }
 
+    /// Whether the backlog has a storm's verdicts and no evidence. Holding live evidence for a preview
+    /// would then give its bandwidth to those verdicts.
+    pub(super) fn has_only_storm_backlog(&self) -> bool {
+        self.has_storm() && !(self.backlog.iter_logs()).any(|log| log.stream.is_evidence())
+    }
+
     pub fn has_pending(&self, priority: Priority) -> bool {
         !self.verdicts[priority as usize].is_empty()
             || match priority {

@@ -285,7 +285,9 @@ impl Replicator {
             let is_routine_held = priority == Priority::Live
                 && outbound.has_backlog(link)
                 && (!outbound.has_storm() && link.is_live_congested()
-                    || !outbound.is_evidence_paused && outbound.yields_to_preview(link));
+                    || !outbound.is_evidence_paused
+                        && !outbound.has_only_storm_backlog()
+                        && outbound.yields_to_preview(link));
             let admission = LiveAdmission {
                 includes_routine: !is_routine_held,
                 includes_storms: link.has_storm_window(),
