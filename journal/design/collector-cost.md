@@ -7,7 +7,7 @@ SigmaHQ's rules, although the docs claimed 5 times on generated ones. At the usu
 took more of a core than rsyslog, and no benchmark had that case. The roofline is about 0.5 µs for a line that matches nothing, and 10 µs
 for one that matches.
 
-`hmesh bench ingest` now has every case, the peers and exact match counts. [The docs](../../docs/ingest-performance.md) have the final
+`hmesh bench ingest` now has every case, the peers and exact match counts. [The docs](../../docs/performance.md#ingest) have the final
 table. The figures for single changes below are from a host that was loaded to twice its cores: CPU time of alternating runs, or callgrind's
 instructions. Compare them only within a row.
 

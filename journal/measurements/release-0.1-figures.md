@@ -5,7 +5,7 @@ This was the performance page of release 0.1 (489a4a4). The tag `baseline`, whic
 All figures come from real processes under the [reference load](../../docs/local-cluster.md#the-load): 333 events/s a node, 1%
 matching. Satellite links are emulated at 700 ms, 512 kbit/s and 1% loss. An oracle checks every alert. Detection
 latency runs from the last necessary acknowledgement until the alert is read at the console. Each figure is one run
-unless a range is given; with under 100 samples, p99 is the maximum. See also [ingest](../../docs/ingest-performance.md) and the
+unless a range is given; with under 100 samples, p99 is the maximum. See also [ingest](../../docs/performance.md#ingest) and the
 [uplink](earlier-uplink-figures.md).
 
 ## The whole fleet

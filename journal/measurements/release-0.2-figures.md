@@ -38,7 +38,7 @@ virtual machine of 8 cores. The hypervisor withheld 2 to 14% of the CPU time. Th
 
 ## Every run of the promise check
 
-[Performance](../../docs/performance.md#the-promise-check) has the figures. The protocol's later commits change only the uplink's
+[Performance](../measurements/earlier-fleet-figures.md#the-promise-check) has the figures. The protocol's later commits change only the uplink's
 shares and outlines.
 
 | load, nodes, seconds | commit | seed | result |

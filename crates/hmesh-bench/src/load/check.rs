@@ -21,7 +21,7 @@ use super::report::{Correctness, DETECTION_LIMIT_MS, Distribution, Ingest, Repor
 use super::resources::summarize_resources;
 use super::trend::Trend;
 
-/// What a matching event and an episode take on an uplink: docs/uplink-performance.md.
+/// What a matching event and an episode take on an uplink: docs/performance.md#the-uplink.
 const BACKLOG_BYTES_PER_EVENT: usize = 32;
 const BACKLOG_BYTES_PER_EPISODE: usize = 3_000;
 
