@@ -5,14 +5,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 42 | 7 | 0 | 0 |
-| [Detection](#detection) | 76 | 12 | 11 | 15 |
-| [Inputs](#inputs) | 126 | 13 | 1 | 0 |
-| [Network](#network) | 37 | 1 | 1 | 0 |
+| [Detection](#detection) | 84 | 13 | 13 | 12 |
+| [Inputs](#inputs) | 126 | 14 | 0 | 0 |
+| [Network](#network) | 38 | 1 | 1 | 1 |
 | [Rules](#rules) | 50 | 3 | 1 | 0 |
-| [Storage](#storage) | 72 | 3 | 0 | 0 |
-| [Test tools](#test-tools) | 0 | 0 | 1 | 1 |
-| [Trust](#trust) | 28 | 3 | 0 | 1 |
-| all | 431 | 42 | 15 | 17 |
+| [Storage](#storage) | 74 | 3 | 1 | 0 |
+| [Test tools](#test-tools) | 1 | 0 | 1 | 0 |
+| [Trust](#trust) | 28 | 4 | 0 | 2 |
+| all | 443 | 45 | 17 | 15 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -84,27 +84,27 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N43](detection/N43-large-site-collapses-on-a-saturated-host.md) | a site of 1,000 nodes on one saturated host does not settle | H | open |
 | [N65](detection/N65-simulated-p99-near-faults.md) | in the simulator, the p99 of alerts in a site or just after a fault can exceed 5 s | P | open |
 | [N80](detection/N80-stuck-owner-holds-alerts-by-node.md) | an owner or a holder that answers no request holds alerts by node back | P | open |
-| [N81](detection/N81-relay-drops-toward-a-server.md) | a relay that silently drops one node's entries can hide a copy from the ring | W | open |
 | [N83](detection/N83-flapping-link-delays-an-alert-by-node.md) | a request for copies took 5.7 s while a link was flapping | P | open |
-| [N101](detection/N101-unknown-pack-clears-retroactive.md) | an old episode is not marked retroactive if a revoked operator's pack matched its events | W | open |
-| [N102](detection/N102-saturated-site-looks-cut-off.md) | a request for copies gives up on a saturated site whose link is reconnecting | W | open |
-| [N110](detection/N110-marginal-failover-latency.md) | the simulated p99 after the loss of an uplink's mirror is at its test's limit | P | open |
-| [N121](detection/N121-metered-vessel-after-a-failure.md) | beyond a vessel's daily budget, cross-site alerts take up to 16 s after a failure | P | open |
-| [N136](detection/N136-evidence-that-is-not-followed.md) | some evidence of an alert is not followed | L | open |
 | [N140](detection/N140-copies-of-events-that-no-rule-recorded.md) | copies of events that their first node did not record are a second source | W | open |
 | [N151](detection/N151-verdicts-wait-on-a-thin-link.md) | a port's verdicts took 27 s to reach the console over a thin link | P | open |
 | [N152](detection/N152-further-simulator-seeds.md) | four of 250 seeds from 3000 on break a promise | W | open |
+| [N160](detection/N160-new-route-found-after-the-probe-timeout.md) | a side that needs over 2 s to find a route takes a connected site for unreachable | W | open |
+| [N161](detection/N161-mirror-answers-before-its-backlog.md) | a node that has just become a vessel's mirror answers without the vessel's recent events | W | open |
+| [N241](detection/N241-open-nodes-saturate-in-the-dense-fleet.md) | in the dense fleet the open nodes saturate, and alerts are minutes late | P | open |
+| [N81](detection/N81-relay-drops-toward-a-server.md) | a relay that silently drops one node's entries can hide a copy from the ring | W | partly fixed |
+| [N110](detection/N110-marginal-failover-latency.md) | the simulated p99 after the loss of an uplink's mirror is at its test's limit | P | partly fixed |
+| [N121](detection/N121-metered-vessel-after-a-failure.md) | beyond a vessel's daily budget, cross-site alerts take up to 16 s after a failure | P | partly fixed |
 | [J15](detection/J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed |
 | [J16](detection/J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed |
 | [J17](detection/J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | partly fixed |
 | [N10](detection/N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed |
-| [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | partly fixed |
 | [N63](detection/N63-silent-member-holds-alerts-by-node.md) | a member that answers probes but no request holds alerts by node back | P | partly fixed |
 | [N90](detection/N90-search-for-an-allocation-has-a-budget.md) | the search that divides a millisecond among ordered steps has a budget | W | partly fixed |
 | [N150](detection/N150-slow-owner-counts-copies-of-expired-events.md) | an owner whose clock is slow counts the copies of expired events as a second source | W | partly fixed |
 | [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed |
 | [T661](detection/T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed |
 | [U2](detection/U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | partly fixed |
+| [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | limit |
 | [J6](detection/J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit |
 | [J14](detection/J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | limit |
 | [K52](detection/K52-feigned-backlog-and-signed-copies.md) | a compromised node delays decisions without bound, and hides episodes with copies | S | limit |
@@ -117,6 +117,9 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T309](detection/T309-upgrade-within-one-second.md) | one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part | W | limit |
 | [T770](detection/T770-copies-derived-before-the-thinned-logs.md) | a new rule derives copies from a time whose withheld originals stay unpublished | W | limit |
 | [U5](detection/U5b-copy-as-second-source.md) | a copy can pass for a second source | W | limit |
+| [N101](detection/N101-unknown-pack-clears-retroactive.md) | an old episode is not marked retroactive if a revoked operator's pack matched its events | W | fixed |
+| [N102](detection/N102-saturated-site-looks-cut-off.md) | a request for copies gives up on a saturated site whose link is reconnecting | W | fixed |
+| [N136](detection/N136-evidence-that-is-not-followed.md) | some evidence of an alert is not followed | L | fixed |
 | [J13](detection/J13-resumed-feed-marks-evidence-late.md) | a resumed feed marks punctual evidence as late, and three mistakes in rules | W | fixed |
 | [K11](detection/K11-withheld-log-deleted.md) | a raised threshold finds the withheld events deleted | L | fixed |
 | [K12](detection/K12-unthinned-scanner.md) | a scanner fills a vessel's link under the built-in pack | P | fixed |
@@ -193,12 +196,17 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T842](detection/T842-second-host-waits-for-pass.md) | on a cut-off vessel, a new rule's episode of two hosts waits 30 s | P | fixed |
 | [U3](detection/U3-limit-on-proof-requests.md) | the limit on a storm's open proof requests had run only in the simulator | P | fixed |
 | [Leads on rules](detection/lead-rules.md) | floods, arrays in sums, and large nested witnesses | W | fixed |
+| [N170](detection/N170-revocation-on-a-vessel-with-a-preview.md) | a revocation on a vessel with a preview hides a cross-site episode | L | fixed |
+| [N171](detection/N171-lost-entries-of-a-preview.md) | the lost entries of a preview block a witness without them | L | fixed |
+| [N172](detection/N172-late-event-of-an-old-finding.md) | a late event does not bring an old finding into scope | L | fixed |
+| [N173](detection/N173-declared-copies-hide-a-finding.md) | declared copies of some events hide a finding | L | fixed |
+| [N174](detection/N174-ended-previews-displace-the-present-one.md) | ended previews displace the present one at a mirror | L | fixed |
 
 ## Inputs
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [T88](inputs/T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | partly fixed |
+| [T88](inputs/T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | limit |
 | [J10](inputs/J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | limit |
 | [J11](inputs/J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | limit |
 | [T43](inputs/T43-sshd-truncation.md) | a truncated sshd line blames an address in the user name | S | limit |
@@ -343,6 +351,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
+| [N222](network/N222-duplicate-verdicts-fill-a-downlink-with-blocks.md) | under overload, automatic blocks fill a vessel's downlink | P | open |
 | [K51](network/K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed |
 | [K32](network/K32-cloned-key.md) | two processes with one key hide the attacks that span them | W | limit |
 | [J9](network/J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed |
@@ -382,6 +391,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T497](network/T497-two-broken-links.md) | if the root cannot reach its next two nodes, their events stay on those two disks | L | fixed |
 | [U1](network/U1-site-splits-after-new-addresses.md) | a site splits when its nodes change their addresses | L | fixed |
 | [Lead](network/lead-ping-amplification.md) | an unauthenticated ping gets twelve times its size back | S | fixed |
+| [N240](network/N240-congested-sites-leave-all-duties-to-one.md) | congested shore sites leave all duties to the last one that is not | P | fixed |
 
 ## Rules
 
@@ -446,6 +456,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
+| [N221](storage/N221-wiped-vessel-serves-partial-blocks.md) | a wiped vessel serves an empty and then a partial list of blocks | P | partly fixed |
 | [J4](storage/J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | limit |
 | [T250](storage/T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | limit |
 | [T551](storage/T551-emptied-vessel-serves-partial-scores.md) | an emptied vessel without an uplink serves scores that lack its earlier evidence | W | limit |
@@ -521,19 +532,23 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [Lead](storage/lead-hung-sync.md) | a sync that hangs has no timeout | H | fixed |
 | [Lead](storage/lead-pending-verdicts.md) | a slow alert store stops the process | H | fixed |
 | [Lead](storage/lead-stale-wal-blocks.md) | blocks of an older WAL pass the checksums | L | fixed |
+| [N210](storage/N210-expired-verdicts-circulate.md) | expired verdicts circulate between nodes, so their disks grow without limit | H | fixed |
+| [N211](storage/N211-expired-records-stay-in-memory.md) | the records of expired entities stay in memory | P | fixed |
 
 ## Test tools
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N120](test-tools/N120-outage-check-exhausts-memory.md) | the outage benchmark exhausts the machine's memory after a long production run | P | open |
 | [J18](test-tools/J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed |
+| [N120](test-tools/N120-outage-check-exhausts-memory.md) | the outage benchmark exhausts the machine's memory after a long production run | P | fixed |
 
 ## Trust
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N135](trust/N135-attested-evidence.md) | one node attests the evidence of an alert | S | open |
+| [N220](trust/N220-block-returns-after-unblock.md) | an automatic block that is dated ahead returns after its unblock | P | open |
+| [N230](trust/N230-node-revoked-while-down-stays-ready.md) | a node that was revoked while it was down stays ready, if it can dial no other site | P | open |
+| [N135](trust/N135-attested-evidence.md) | one node attests the evidence of an alert | S | limit |
 | [T40](trust/T40-revoked-server.md) | a revoked server confirms commands that never leave it | S | limit |
 | [T301](trust/T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | limit |
 | [T303](trust/T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S | limit |

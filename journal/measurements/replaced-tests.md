@@ -47,3 +47,17 @@ The check of P4 excuses a 429 after 4,096 events in 2 s, or after 64 in 30 s whi
 - `flood_sources` is wrong in `one_id_with_different_values`. Without `user.exists`, its events raise no alert on either release, even with distinct ids. With it, one id gives no alert on 0.2.3 and one now, and the check passes.
 - `promise_revoked_operator` publishes rules without `hmesh-id` at a cut-off vessel, which is refused by design. It passes with `--force`.
 - `future_rule_pack` passes without `--force`, but only because its control's publication is refused. With `--force` that is accepted, the pack from the future is refused, and it passes.
+
+## Release 0.3.3
+
+A reviewer who wrote none of the changes read the first six rows.
+
+| test | change | finding |
+| --- | --- | --- |
+| the simulator's check of findings | it accepts several sources if one node got every event, under two packs | weaker. The contract permits it |
+| `the_stored_evidence_of_an_alert_keeps_its_form_and_its_link` | an old proof is now unconfirmed ([N135](../bugs/trust/N135-attested-evidence.md)) | weaker |
+| `tests/operations/responding` | it matches an e-mail by its title instead of the address | weaker |
+| the test of an unknown pack's `retroactive` | it asserted N101's wrong flag, and two tests replace it | stricter, but without the case of a late pack |
+| `two_verdict_entries_at_one_position_cancel_nothing` | exactly three conflicts instead of two | as strict, but it records a further round trip, presumably a new mirror's request for copies |
+| `a_new_mirror_asks_its_vessel` | removed, because its seed no longer shows [N161](../bugs/detection/N161-mirror-answers-before-its-backlog.md) | weaker: that bug has no test |
+| `a_block_follows_the_pack_the_fleet_s_addresses_and_a_revocation` | it first waits until every node serves its list | not reviewed |

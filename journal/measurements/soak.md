@@ -68,3 +68,8 @@ To reach the expiry by day, 13 nodes ran under `libfaketime`, with a retention p
 | with the fix of N211 | 21 to 24 | 26 to 34 | 30 to 51 |
 
 The ports' busiest nodes reached 100 to 120 MB in both runs, and changed little after day 9.
+
+## The end of the two hours
+
+The run of 0.3.2 ended with 28,711 required episodes, and none missed, false or duplicate. Its p50 was 362 ms and its p99 4.3 s, at a load average of up to 300. From minute 105, the median holder had 48 MB of heap and 32 MB of segments,
+and the largest 130 MB of each. Descriptors had levelled off.

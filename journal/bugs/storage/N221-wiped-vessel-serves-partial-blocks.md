@@ -1,6 +1,6 @@
 # N221: a wiped vessel serves an empty and then a partial list of blocks
 - Class: P
-- State: fixed
+- State: partly fixed
 - Found by: wiping all disks of a vessel with about 200 automatic blocks, on real processes
 - Test: `a_wiped_vessel_serves_no_list_until_it_has_all_automatic_blocks`, `a_wiped_vessel_serves_no_list_until_it_has_all_manual_blocks`
 - Cost: a new or wiped vessel serves no block until it has reached the shore. In a fleet without blocks, its nodes answer 503 for about the first 15 s of that contact
