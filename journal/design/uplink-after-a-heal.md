@@ -67,5 +67,5 @@ I first suspected the controller, because a trace on the saturated host showed i
 
 ## On an idle machine
 
-With all of these changes (2ad35b1f), the run of 200 nodes had a p99 of 4,487, 4,498 and 4,115 ms, against 6,030, 6,273 and 7,333 ms for 0.2.3 in alternation. Its slowest alerts took 8.1, 8.1 and 8.6 s, and were of no planted class.
+With all of these changes (2ad35b1f), the run of 200 nodes had a p99 of 4,487, 4,498 and 4,115 ms, against 6,030, 6,273 and 7,333 ms for 0.2.3 in alternation. Its slowest alerts took 8.1, 8.1 and 8.6 s.
 The last run of the new build waited much longer for the hypervisor's CPUs than the others. No run had a missed, false or duplicate alert among 993.

@@ -73,3 +73,6 @@ The ports' busiest nodes reached 100 to 120 MB in both runs, and changed little 
 
 The run of 0.3.2 ended with 28,711 required episodes, and none missed, false or duplicate. Its p50 was 362 ms and its p99 4.3 s, at a load average of up to 300. From minute 105, the median holder had 48 MB of heap and 32 MB of segments,
 and the largest 130 MB of each. Descriptors had levelled off.
+
+The same load with the fixes of N210 and N211 was stopped after 43 minutes, without the oracle's check. From minute 36, the holders' segments had a median of 13.5 MB and a maximum of 38 MB, against 13 and 60 MB on 0.3.2 in minutes 36 to 48.
+The maximum had hardly changed since minute 24, but the median still grew. That is too short to confirm the fix.
