@@ -63,8 +63,9 @@ use crate::wire::{Message, Priority, Purpose, SyncMessage};
 const MAX_PEER_RANGES: usize = 65_536;
 /// How long a subscription outlives its need, so that its replacement can start first.
 const LEASE_MS: i64 = 1500;
-/// An upload that ends with more in flight closes its link, whose queue would compete with the next upload.
-/// A 512 kbit/s link carries this in a round trip.
+/// An upload that ends with over a second of its measured rate in flight closes its link, whose queue would compete
+/// with the next upload. These bound that amount: the smallest window, and a round trip of a 512 kbit/s link.
+const MIN_ABANDONED_BYTES: u64 = 12 << 10;
 const MAX_ABANDONED_BYTES: u64 = 48 << 10;
 /// Sending this many chunks takes at most 4 s at 64 kbit/s.
 const MAX_URGENT_CHUNKS: usize = 32;
@@ -267,11 +268,14 @@ impl Replicator {
         self.inbound.remove(&key);
         let was_upload =
             (self.outbound.remove(&key)).is_some_and(|outbound| outbound.is_satellite_upload());
-        let queued_bytes = (context.links.get(key.1)).map_or(0, |link| {
+        let has_long_queue = (context.links.get(key.1)).is_some_and(|link| {
+            let limit_bytes = u64::from(link.get_delivered_bytes_per_second())
+                .clamp(MIN_ABANDONED_BYTES, MAX_ABANDONED_BYTES);
             link.count_bytes_in_flight(Priority::Live)
                 + link.count_bytes_in_flight(Priority::Backlog)
+                > limit_bytes
         });
-        if was_upload && queued_bytes > MAX_ABANDONED_BYTES {
+        if was_upload && has_long_queue {
             return context.close_link(key.1, false);
         }
         context
