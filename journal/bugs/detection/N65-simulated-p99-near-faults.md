@@ -22,3 +22,15 @@ With leaves, the p99 near a fault was 6.3 s in 400 default seeds, and 3.9 s in 2
 were by node and awaited copies. In several, an optional step to another site or an owner was extended, because its link flapped or was cut in one direction, or the peer had just restarted.
 In one, a required step waited until the report of a site that had died was stale. Both waits prevent false alerts, so neither is shortened.
 In 250 further default seeds with leaves, from 3000, the p99 was 8.1 s near a fault and 7.6 s in a site. Those were not traced.
+
+## Four slow alerts in the 60 seeds of `random_faults_break_no_promise`
+
+Before 0.3.3 that test failed with a p99 of 5.6 s over a satellite and 6.4 s near a fault. Two fixes brought those to 4.1 and 4.7 s. Each class has exactly as many slow alerts left as its p99 permits.
+The fixes ran only against these seeds and `false_alerts`, and the commits that exposed the causes were not bisected.
+
+| seed | slowest alert of 0.3.2, s | before, s | cause | change |
+| --- | --- | --- | --- | --- |
+| 10 | 3.0 | 6.4 | A demoted gateway's queued preview shared a 64 kbit/s link with its successor for 7 s. An ended upload closed its link only above 48 kB, which assumes 512 kbit/s | the limit is a second of the measured rate, from 12 to 48 kB: 3.2 s |
+| 14 | 3.6 | 7.1 | A restarted owner awaited two dead ports for its first 7 s. The vessel awaited that owner, which answered its pings | a delegate stops waiting for a port with servers once its dials have failed: under 5 s |
+| 23 | 7.3 | 7.1 | The only port lost its disk, and the gateway crashed before the answer arrived | none |
+| 44 | 5.9 | 5.6 | A metered vessel's mirror stopped before it had the facts. The new preview and the request for copies took further round trips | none |

@@ -5,7 +5,7 @@ use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, Role, SiteId};
 
 use super::CopyParts;
-use super::step::{MAX_SILENCE_MS, PROBE_TIMEOUT_MS};
+use super::step::{MAX_SILENCE_MS, PROBE_TIMEOUT_MS, have_dials_failed};
 use crate::context::{Context, get_received_site_status, is_site_status_fresh};
 use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::link::LinkKind;
@@ -120,12 +120,22 @@ pub fn is_reporting(context: &Context, site: SiteId) -> bool {
         .is_some_and(|(_, time_ms)| is_site_status_fresh(context, time_ms))
 }
 
+/// Whether this node has started so recently that its first link to `site`, or the site's first report, may still
+/// come. A delegate dials the servers of a shore site itself, so it need not wait once those dials have failed.
+fn is_first_link_pending(context: &Context, site: SiteId) -> bool {
+    let is_dialled = is_delegate(context)
+        && !context.is_own_site(site)
+        && (context.directory.sites.get(&site)).is_some_and(|site| !site.is_dial_out());
+    context.clock_ms < STARTUP_MS && !(is_dialled && have_dials_failed(context, site))
+}
+
 fn classify_missing_link(context: &Context, site: SiteId) -> Route {
     let is_live = !context.is_own_site(site) && context.directory.live_shore_sites.contains(&site);
     match is_live
         || context.is_site_heard(site)
         || is_reporting(context, site)
-        || context.clock_ms < STARTUP_MS.max(context.lag.reconnected_ms + PROBE_TIMEOUT_MS)
+        || context.clock_ms < context.lag.reconnected_ms + PROBE_TIMEOUT_MS
+        || is_first_link_pending(context, site)
     {
         true => Route::Missing,
         false => Route::Unreachable,

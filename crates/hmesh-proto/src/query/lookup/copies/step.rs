@@ -213,7 +213,7 @@ pub fn is_requester_cut_off(context: &Context, connection: ConnectionId, started
 
 /// Whether `site` is ashore and has been silent for [`REDIAL_MS`]. Its links are dialled again all the time, so
 /// a step need not probe it. In a storm, each step would hold one of a rule's few candidates meanwhile.
-fn have_dials_failed(context: &Context, site: SiteId) -> bool {
+pub fn have_dials_failed(context: &Context, site: SiteId) -> bool {
     let heard_ms = context.lag.heard_ms.get(&site).copied();
     let reported_ms = get_received_site_status(context, site).map(|(_, time_ms)| time_ms);
     let last_ms = heard_ms
