@@ -5,14 +5,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 42 | 7 | 0 | 0 |
-| [Detection](#detection) | 84 | 13 | 13 | 12 |
+| [Detection](#detection) | 84 | 13 | 13 | 13 |
 | [Inputs](#inputs) | 126 | 14 | 0 | 0 |
 | [Network](#network) | 38 | 1 | 1 | 1 |
 | [Rules](#rules) | 50 | 3 | 1 | 0 |
 | [Storage](#storage) | 74 | 3 | 1 | 0 |
 | [Test tools](#test-tools) | 1 | 0 | 1 | 0 |
 | [Trust](#trust) | 28 | 4 | 0 | 2 |
-| all | 443 | 45 | 17 | 15 |
+| all | 443 | 45 | 17 | 16 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -91,6 +91,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N160](detection/N160-new-route-found-after-the-probe-timeout.md) | a side that needs over 2 s to find a route takes a connected site for unreachable | W | open |
 | [N161](detection/N161-mirror-answers-before-its-backlog.md) | a node that has just become a vessel's mirror answers without the vessel's recent events | W | open |
 | [N241](detection/N241-open-nodes-saturate-in-the-dense-fleet.md) | in the dense fleet the open nodes saturate, and alerts are minutes late | P | open |
+| [N242](detection/N242-failing-seeds-of-0.3.3.md) | six new seeds break a promise on 0.3.3 | W | open |
 | [N81](detection/N81-relay-drops-toward-a-server.md) | a relay that silently drops one node's entries can hide a copy from the ring | W | partly fixed |
 | [N110](detection/N110-marginal-failover-latency.md) | the simulated p99 after the loss of an uplink's mirror is at its test's limit | P | partly fixed |
 | [N121](detection/N121-metered-vessel-after-a-failure.md) | beyond a vessel's daily budget, cross-site alerts take up to 16 s after a failure | P | partly fixed |
