@@ -65,7 +65,7 @@ fn print_events(
     let now_ms = jiff::Timestamp::now().as_millisecond();
     let (mut has_events, mut has_errors) = (false, false);
     let mut unrecognised_counts = UnrecognisedCounts::default();
-    while let Some((line_number, line)) = lines.read_previewed_line(&mut parser)? {
+    while let Some((line_number, line)) = lines.read_previewed_line(&parser)? {
         match parser.parse_line(line, now_ms) {
             Ok(Some(event)) => {
                 let mut object = event.with_derived_fields().to_json();

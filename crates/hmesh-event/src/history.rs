@@ -47,6 +47,15 @@ impl KeySet {
     }
 }
 
+impl Clone for KeySet {
+    fn clone(&self) -> Self {
+        Self {
+            hashes: self.hashes.lock().clone().into(),
+            has_keys: (!self.is_empty()).into(),
+        }
+    }
+}
+
 pub(crate) fn hash_key(key: &[&str]) -> u64 {
     key.iter()
         .fold(0, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed))
@@ -58,16 +67,30 @@ pub(crate) struct History {
     pub stream: StreamState,
 }
 
+impl History {
+    /// Returns a history in which the same sources are blocked. See [`SharedHistory::create_preview`].
+    pub fn create_preview(&self) -> Self {
+        Self {
+            shared: Arc::new(self.shared.create_preview()),
+            stream: StreamState {
+                error_logs: self.stream.error_logs.clone(),
+                sender: self.stream.sender,
+                ..StreamState::default()
+            },
+        }
+    }
+}
+
 /// The configuration of hosts, as their lines reveal it. Parsers share it, because a host's next
 /// line may arrive in another connection or request.
 #[derive(Default)]
 pub struct SharedHistory {
     /// `[host, service, user]` for each account whose password `pam_sss` or `pam_krb5` has checked.
-    pub(crate) directory_accounts: KeySet,
+    pub(crate) directory_accounts: Arc<KeySet>,
     /// The hosts that have logged a failure under the tag `sshd(pam_unix)`.
-    pub(crate) legacy_pam_hosts: KeySet,
+    pub(crate) legacy_pam_hosts: Arc<KeySet>,
     /// The hosts on which sshd has logged a failure itself. Filled only if there are legacy hosts.
-    pub(crate) sshd_hosts: KeySet,
+    pub(crate) sshd_hosts: Arc<KeySet>,
     /// The hosts on which a failure of sudo has been counted from PAM's line.
     pub(crate) sudo_pam_hosts: KeySet,
     /// `[host, service, address]` for each remote client whose failure has been counted from PAM's line.
@@ -78,6 +101,17 @@ pub struct SharedHistory {
 }
 
 impl SharedHistory {
+    /// Returns a history that shares only what a record may reveal about earlier records.
+    pub fn create_preview(&self) -> Self {
+        Self {
+            directory_accounts: self.directory_accounts.clone(),
+            legacy_pam_hosts: self.legacy_pam_hosts.clone(),
+            sshd_hosts: self.sshd_hosts.clone(),
+            error_logs: self.error_logs.clone(),
+            ..Self::default()
+        }
+    }
+
     /// Restores a result of [`Self::take_changed_zeek_headers`].
     pub fn with_zeek_headers(text: &str) -> Self {
         Self {

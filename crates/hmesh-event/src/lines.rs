@@ -26,7 +26,7 @@ impl<R: BufRead> LineReader<R> {
     }
 
     /// Like [`Self::read_line`], and passes each newly buffered block to [`Parser::preview_lines`].
-    pub fn read_previewed_line(&mut self, parser: &mut Parser) -> io::Result<Option<(u64, &[u8])>> {
+    pub fn read_previewed_line(&mut self, parser: &Parser) -> io::Result<Option<(u64, &[u8])>> {
         if self.previewed_byte_count == 0 {
             let block = self.reader.fill_buf()?;
             parser.preview_lines(block);

@@ -8,7 +8,7 @@ use bumpalo::Bump;
 use crate::entity::canonicalize_host;
 use crate::fingerprint::{Content, OccurrenceCounter};
 use crate::formats::error_log::{Source, block_line};
-use crate::formats::{self, web, zeek};
+use crate::formats::{self, pam, web, zeek};
 use crate::history::{History, SharedHistory};
 use crate::json::LayoutCache;
 use crate::record::Record;
@@ -127,33 +127,29 @@ impl Parser {
         }
     }
 
-    /// Shows the parser `lines` before they are parsed one by one. Whether a PAM failure counts
-    /// depends on a later line; without a preview, that is known only from the second attempt on.
-    pub fn preview_lines(&mut self, lines: &[u8]) {
-        if memchr::memmem::find(lines, b"pam_").is_some() {
-            for marker in ["pam_sss(", "pam_krb5(", "sshd(pam_unix)"] {
-                self.preview_marked_lines(lines, marker);
-            }
-        }
-        if !self.history.shared.legacy_pam_hosts.is_empty() {
-            self.preview_marked_lines(lines, " Failed ");
-        }
+    /// Returns the parser that must be given each record of `batch` before this one, if there is a need.
+    ///
+    /// Whether a PAM failure counts depends on a later record. Without a preview, that is known only
+    /// from the second attempt on. The preview continues this parser's stream, and changes nothing in it
+    /// but what [`SharedHistory::create_preview`] shares.
+    pub fn create_preview(&self, batch: &[u8]) -> Option<Self> {
+        pam::has_undecided_failure(batch).then(|| Self {
+            time_parser: self.time_parser.clone(),
+            history: self.history.create_preview(),
+            settings: self.settings.clone(),
+            pack_parsers: self.pack_parsers.clone(),
+            file_format: self.file_format,
+            is_file: self.is_file,
+            has_virtual_hosts: self.has_virtual_hosts,
+            ..Self::default()
+        })
     }
 
-    fn preview_marked_lines(&mut self, mut lines: &[u8], marker: &str) {
-        let stream_state = std::mem::take(&mut self.history.stream);
-        let previous_local_ms = self.time_parser.previous_local_ms.get();
-        let finder = memchr::memmem::Finder::new(marker);
-        while let Some(index) = finder.find(lines) {
-            let start = memchr::memrchr(b'\n', &lines[..index]).map_or(0, |index| index + 1);
-            let length = memchr::memchr(b'\n', &lines[start..]).unwrap_or(lines.len() - start);
-            let line;
-            (line, lines) = lines[start..].split_at(length);
-            // An error is reported when the line is parsed in order.
-            let _ = self.parse_line(line, 0);
+    /// Previews `lines`, each of which is a record. See [`Self::create_preview`].
+    pub fn preview_lines(&self, lines: &[u8]) {
+        if let Some(mut preview) = self.create_preview(lines) {
+            (lines.split(|byte| *byte == b'\n')).for_each(|line| preview.replay_line(line));
         }
-        self.history.stream = stream_state;
-        self.time_parser.previous_local_ms.set(previous_local_ms);
     }
 
     /// Parses `line`, which may have a line ending or a byte order mark. Returns `None` for a blank

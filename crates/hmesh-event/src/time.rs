@@ -76,12 +76,13 @@ struct CivilMinute {
 type ZoneName = [u8; 5];
 
 /// Converts the timestamps of one input to Unix milliseconds.
+#[derive(Clone)]
 pub(crate) struct TimeParser {
     time_zone: TimeZone,
     /// The arguments and result of the last conversion.
     cache: Cell<Option<(CivilMinute, i64, i64)>>,
     /// The last minute that was converted from the input's zone.
-    pub previous_local_ms: Cell<Option<i64>>,
+    previous_local_ms: Cell<Option<i64>>,
     /// The last minute of the repeated hour that was given its earlier instant after both had passed.
     ambiguous_minute_ms: Cell<Option<i64>>,
 }

@@ -84,7 +84,7 @@ impl<'a> NodeLog<'a> {
         let followed_rules = Vec::from_iter(ids.filter(|id| rules.is_followed(*id)));
         let mut followed = BTreeMap::new();
         let mut unrecognised_counts = UnrecognisedCounts::default();
-        while let Some((line_number, line)) = lines.read_previewed_line(&mut parser)? {
+        while let Some((line_number, line)) = lines.read_previewed_line(&parser)? {
             match parser.parse_line(line, now_ms) {
                 Ok(None) => {}
                 Ok(Some(event)) => match event.require_time() {

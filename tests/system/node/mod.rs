@@ -11,6 +11,7 @@ mod identity;
 mod inputs;
 mod lifecycle;
 mod process;
+mod record_paths;
 mod reload;
 mod rule_packs;
 mod send;

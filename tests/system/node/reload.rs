@@ -7,7 +7,7 @@ use super::*;
 
 /// Edits the configuration, sends SIGHUP, and waits until the log has `expected` once more.
 #[track_caller]
-fn reload_node(fleet: &Fleet, expected: &str, edit: impl FnOnce(&mut NodeConfig)) {
+pub fn reload_node(fleet: &Fleet, expected: &str, edit: impl FnOnce(&mut NodeConfig)) {
     let count_lines = || fleet.read_log().matches(expected).count();
     let line_count = count_lines();
     fleet.edit_config(edit);

@@ -13,7 +13,7 @@ mod envelope;
 pub(crate) mod error_log;
 mod fortigate;
 mod packet_filter;
-mod pam;
+pub(crate) mod pam;
 mod shipper_fields;
 mod shipper_time;
 mod sshd;

@@ -5,6 +5,14 @@ use crate::text::{
     split_digits, split_first, split_word, strip_any_prefix, take_after, take_before,
 };
 
+/// Returns whether `batch` may have a PAM failure that counts or not according to a later record.
+pub(crate) fn has_undecided_failure(batch: &[u8]) -> bool {
+    // sshd's failures never count, and `PAM 2 more` follows the line that has decided.
+    const DECIDED_PREFIXES: [&[u8]; 2] = [b"(sshd:auth): ", b" more "];
+    memchr::memmem::find_iter(batch, "authentication failure")
+        .any(|index| !(DECIDED_PREFIXES.iter()).any(|prefix| batch[..index].ends_with(prefix)))
+}
+
 /// Parses a PAM message of any program other than sshd and sudo.
 #[inline]
 pub(super) fn parse_message<'a>(

@@ -12,7 +12,7 @@ fn count_events(lines: &[&str], name: &str, value: &str) -> u32 {
     let text = lines.join("\n");
     let (mut reader, mut parser) = (LineReader::new(text.as_bytes()), Parser::default());
     let mut event_count = 0;
-    while let Some((_, line)) = reader.read_previewed_line(&mut parser).unwrap() {
+    while let Some((_, line)) = reader.read_previewed_line(&parser).unwrap() {
         let event = parser.parse_line(line, NOW_MS).unwrap().unwrap();
         event_count += event.repeat_count * u32::from(event.get(name) == Some(value));
     }

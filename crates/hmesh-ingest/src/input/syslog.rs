@@ -7,6 +7,7 @@ use bytes::Buf;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::framing::{SyslogDecoder, SyslogFrame};
@@ -19,6 +20,8 @@ const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// The socket buffer that a millisecond of a sudden burst takes: 150,000 short datagrams a second.
 const BURST_BYTES_PER_MS: usize = 150 * 1280;
+/// How long a stopped input goes on reading from a sender that always has more.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The messages of one connection or UDP socket.
 trait BatchSource {
@@ -71,6 +74,8 @@ struct StreamSource<'a> {
     input: &'a Input,
     client: BufferedConnection,
     decoder: SyslogDecoder,
+    /// Set once the input has stopped.
+    drain_deadline: Option<Instant>,
     /// How the stream ended.
     result: Option<std::io::Result<()>>,
 }
@@ -96,7 +101,8 @@ impl BatchSource for StreamSource<'_> {
         if self.result.is_some() {
             return None;
         }
-        let is_open = match read_until_shutdown(&mut self.client, &self.input.shutdown).await {
+        let (shutdown, deadline) = (&self.input.shutdown, &mut self.drain_deadline);
+        let is_open = match read_until_shutdown(&mut self.client, shutdown, deadline).await {
             Ok(Some(is_open)) => is_open,
             result => {
                 self.end_stream(result.map(drop));
@@ -128,6 +134,7 @@ pub async fn serve_stream(input: &Input, client: BufferedConnection) -> anyhow::
         input,
         client,
         decoder: SyslogDecoder::default(),
+        drain_deadline: None,
         result: None,
     };
     ingest_source(input, Protocol::SyslogTcp, &mut source).await?;
@@ -137,14 +144,17 @@ pub async fn serve_stream(input: &Input, client: BufferedConnection) -> anyhow::
 }
 
 /// Returns whether the stream continues after one read, or `None` once `shutdown` has closed it.
+/// After `shutdown`, it reads what has arrived until `drain_deadline`, which it sets.
 async fn read_until_shutdown(
     client: &mut BufferedConnection,
     shutdown: &CancellationToken,
+    drain_deadline: &mut Option<Instant>,
 ) -> std::io::Result<Option<bool>> {
-    // The read comes first, so that a shutdown still ingests what has arrived.
+    let may_read = !shutdown.is_cancelled()
+        || Instant::now() < *drain_deadline.get_or_insert_with(|| Instant::now() + DRAIN_TIMEOUT);
     tokio::select! {
         biased;
-        is_open = client.fill_buffer() => is_open.map(Some),
+        is_open = client.fill_buffer(), if may_read => is_open.map(Some),
         () = shutdown.cancelled() => {
             // RFC 5425 requires a close_notify from a receiver that closes first.
             _ = client.connection.shutdown().await;
@@ -260,6 +270,21 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_shutdown_disconnects_a_sender_that_always_has_more() {
+        let (mut sender, receiver) = tokio::io::duplex(64);
+        let mut client = BufferedConnection::new(Box::new(receiver), Default::default());
+        let (shutdown, mut deadline, mut results) = (CancellationToken::new(), None, Vec::new());
+        shutdown.cancel();
+        for _ in 0..3 {
+            sender.write_all(b"line\n").await.unwrap();
+            let result = read_until_shutdown(&mut client, &shutdown, &mut deadline).await;
+            results.push(result.unwrap());
+            tokio::time::sleep(DRAIN_TIMEOUT / 2).await;
+        }
+        assert_eq!(results, [Some(true), Some(true), None]);
+    }
+
     #[tokio::test]
     async fn a_shutdown_reads_what_has_arrived_and_then_closes_the_stream() {
         let (mut sender, receiver) = tokio::io::duplex(64);
@@ -268,7 +293,7 @@ mod tests {
         sender.write_all(b"line\n").await.unwrap();
         shutdown.cancel();
         for expected in [Some(true), None] {
-            let result = read_until_shutdown(&mut client, &shutdown).await;
+            let result = read_until_shutdown(&mut client, &shutdown, &mut None).await;
             assert_eq!(result.unwrap(), expected);
         }
         // `client` is not dropped yet, so only an explicit close ends the sender's stream.

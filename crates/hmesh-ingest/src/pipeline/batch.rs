@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
+use hmesh_event::Parser;
 use hmesh_runtime::driver::get_unix_ms;
 use serde::de::IgnoredAny;
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,15 +13,17 @@ use xxhash_rust::xxh3::xxh3_64;
 const MAX_ARRAY_ELEMENTS: usize = 1 << 20;
 
 /// Records that are acknowledged together.
+#[derive(Clone)]
 pub struct Batch {
     /// When the batch was complete, in Unix time.
     pub received_ms: i64,
     bytes: Bytes,
     framing: Framing,
     /// The sender of each record. It is empty if they all have one.
-    pub senders: Vec<u64>,
+    senders: std::vec::IntoIter<u64>,
 }
 
+#[derive(Clone)]
 enum Framing {
     /// A JSON array or lines. The first read decides, so that a worker does the scan.
     Undetermined,
@@ -36,7 +39,7 @@ impl Batch {
             received_ms: get_unix_ms(),
             bytes,
             framing,
-            senders: Vec::new(),
+            senders: Default::default(),
         }
     }
 
@@ -61,8 +64,31 @@ impl Batch {
         &self.bytes
     }
 
+    /// Previews the remaining records for `parser`. See [`Parser::create_preview`].
+    pub fn preview_records(&self, parser: &Parser) {
+        if let Some(mut preview) = parser.create_preview(&self.bytes) {
+            self.clone().replay_records(&mut preview);
+        }
+    }
+
+    /// Updates the state of `parser` with the remaining records, and discards their events.
+    pub fn replay_records(mut self, parser: &mut Parser) {
+        while let Some(record) = self.read_record(parser) {
+            parser.replay_line(record);
+        }
+    }
+
+    /// Returns the next record, which may be blank, and gives `parser` its sender.
+    #[inline]
+    pub fn read_record(&mut self, parser: &mut Parser) -> Option<&[u8]> {
+        if let Some(sender) = self.senders.next() {
+            parser.set_sender(sender);
+        }
+        self.next_record()
+    }
+
     /// Returns the next record, which may be blank.
-    pub fn next_record(&mut self) -> Option<&[u8]> {
+    fn next_record(&mut self) -> Option<&[u8]> {
         match &mut self.framing {
             Framing::Undetermined => {
                 self.framing = match split_json_array(&self.bytes) {
@@ -133,7 +159,7 @@ impl BatchBuilder {
             senders,
         } = std::mem::take(self);
         Batch {
-            senders,
+            senders: senders.into_iter(),
             ..Batch::new(bytes.into(), Framing::Ranges(ranges.into_iter()))
         }
     }

@@ -65,14 +65,11 @@ impl Job {
         let started = Instant::now();
         (self.parser).set_pack_parsers(extractor.rules().pack().get_parsers());
         if self.line_number == 0 {
-            self.parser.preview_lines(self.batch.get_bytes());
+            self.batch.preview_records(&self.parser);
         }
         let mut unclocked_bytes = 0;
         while self.observations.len() < SUBMISSION_OBSERVATIONS {
-            if let Some(&sender) = self.batch.senders.get(self.line_number as usize) {
-                self.parser.set_sender(sender);
-            }
-            let Some(record) = self.batch.next_record() else {
+            let Some(record) = self.batch.read_record(&mut self.parser) else {
                 self.is_finished = true;
                 return;
             };

@@ -74,13 +74,23 @@ impl Ingestor {
 }
 
 impl EventStream {
-    fn create_job(&mut self, batch: Batch, time_zone: &TimeZone) -> Box<Job> {
+    fn get_time_zone(&self) -> TimeZone {
+        (self.time_zone.clone()).unwrap_or_else(|| self.ingestor.system_zone.lock().clone())
+    }
+
+    /// Takes the parser, with `time_zone` and the stream's present settings.
+    fn take_parser(&mut self, time_zone: TimeZone) -> Parser {
         let mut parser = self
             .parser
             .take()
             .expect("a stream is not used after a failed or cancelled batch");
-        parser.set_time_zone(time_zone.clone());
+        parser.set_time_zone(time_zone);
         parser.set_settings(self.settings.clone());
+        parser
+    }
+
+    fn create_job(&mut self, batch: Batch, time_zone: &TimeZone) -> Box<Job> {
+        let parser = self.take_parser(time_zone.clone());
         let time_check = TimeCheck::new(
             self.protocol,
             batch.received_ms,
@@ -155,8 +165,7 @@ impl EventStream {
             true => None,
             false => self.ingestor.queues.admit_stream_batch(byte_count).await,
         };
-        let time_zone =
-            (self.time_zone.clone()).unwrap_or_else(|| self.ingestor.system_zone.lock().clone());
+        let time_zone = self.get_time_zone();
         let mut job = self.create_job(batch, &time_zone);
         let mut prefers_inline = byte_count <= MAX_INLINE_BYTES && repeat_fetcher.is_none();
         job.repeat_fetcher = repeat_fetcher;
@@ -194,13 +203,12 @@ impl EventStream {
     /// Restores the parser's state (column headers, counts of equal lines) from `lines`, which were
     /// ingested before a restart.
     pub fn replay_lines(&mut self, lines: &[u8]) {
-        if let Some(parser) = &mut self.parser {
-            parser.set_settings(self.settings.clone());
-            parser.set_pack_parsers(self.ingestor.mesh.get_rules().pack().get_parsers());
-            lines
-                .split(|byte| *byte == b'\n')
-                .for_each(|line| parser.replay_line(line));
-        }
+        let batch = Batch::from_lines(lines.to_vec().into());
+        let mut parser = self.take_parser(self.get_time_zone());
+        parser.set_pack_parsers(self.ingestor.mesh.get_rules().pack().get_parsers());
+        batch.preview_records(&parser);
+        batch.replay_records(&mut parser);
+        self.parser = Some(parser);
     }
 }
 

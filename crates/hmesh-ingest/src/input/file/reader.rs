@@ -294,10 +294,12 @@ impl<S: LineSink> FileReader<S> {
         let offset = self.position.get_offset();
         let mut header = (self.content).read_range(0..offset.min(HEADER_REPLAY_BYTES))?;
         header.truncate(get_whole_lines_length(&header));
-        let start = offset.saturating_sub(RECENT_REPLAY_BYTES);
-        let recent = (self.content).read_range(start.max(header.len() as u64)..offset)?;
+        // The byte before the range shows whether it starts inside a line, whose rest is no record.
+        let start = (offset.saturating_sub(RECENT_REPLAY_BYTES)).max(header.len() as u64);
+        let recent = (self.content).read_range(start.saturating_sub(1)..offset)?;
+        let skipped_length = memchr::memchr(b'\n', &recent).map_or(recent.len(), |index| index + 1);
         sink.replay_lines(&header);
-        sink.replay_lines(&recent);
+        sink.replay_lines(&recent[if start == 0 { 0 } else { skipped_length }..]);
         Ok(sink)
     }
 
