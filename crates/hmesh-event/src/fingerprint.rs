@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use bumpalo::Bump;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::event::find_values;
@@ -33,6 +34,16 @@ pub(crate) enum Content<'a> {
 }
 
 impl<'a> Content<'a> {
+    /// Returns the document whose only field is `name`.
+    pub fn from_field(name: &'a str, value: &'a str, arena: &'a Bump) -> Self {
+        Self::Document(arena.alloc([Field {
+            name,
+            value,
+            kind: ValueKind::String,
+            array_path: 0,
+        }]))
+    }
+
     /// Returns the `event.id` of a document, unless it is missing or empty.
     fn get_event_id(self) -> Option<&'a str> {
         let Self::Document(fields) = self else {

@@ -1,7 +1,7 @@
 //! What other lines say about a line that is ambiguous by itself.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -11,34 +11,53 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::formats::dns::RecentLookups;
 use crate::formats::zeek;
 use crate::repeats::RecentLines;
+use crate::service_logins::ServiceLogins;
 
-/// A [`KeySet`] is cleared when it reaches this size.
+/// A [`KeyMap`] is cleared when it reaches this size.
 const MAX_KEY_COUNT: usize = 65_536;
 /// Hosts whose names hash to one slot replace each other's last line.
 const HOST_SLOT_COUNT: usize = 128;
 /// The syslog daemons that write `last message repeated` truncate lines near this length.
 const MAX_LAST_LINE_BYTES: usize = 1024;
 
+/// A bounded map whose keys are hashes.
+#[derive(Default)]
+pub(crate) struct KeyMap<T>(Mutex<BTreeMap<u64, T>>);
+
+impl<T: Clone> KeyMap<T> {
+    pub fn insert(&self, hash: u64, value: T) {
+        let mut values = self.0.lock();
+        if values.len() == MAX_KEY_COUNT {
+            values.clear();
+        }
+        values.insert(hash, value);
+    }
+
+    pub fn get(&self, hash: u64) -> Option<T> {
+        self.0.lock().get(&hash).cloned()
+    }
+
+    pub fn remove(&self, hash: u64) {
+        self.0.lock().remove(&hash);
+    }
+}
+
 /// A bounded set of tuples of strings.
 #[derive(Default)]
 pub(crate) struct KeySet {
-    hashes: Mutex<BTreeSet<u64>>,
+    hashes: KeyMap<()>,
     /// Read for each line, without the lock.
     has_keys: AtomicBool,
 }
 
 impl KeySet {
     pub fn insert(&self, key: &[&str]) {
-        let mut hashes = self.hashes.lock();
-        if hashes.len() == MAX_KEY_COUNT {
-            hashes.clear();
-        }
-        hashes.insert(hash_key(key));
+        self.hashes.insert(hash_key(key), ());
         self.has_keys.store(true, Ordering::Relaxed);
     }
 
     pub fn contains(&self, key: &[&str]) -> bool {
-        self.hashes.lock().contains(&hash_key(key))
+        self.hashes.get(hash_key(key)).is_some()
     }
 
     #[inline]
@@ -50,7 +69,7 @@ impl KeySet {
 impl Clone for KeySet {
     fn clone(&self) -> Self {
         Self {
-            hashes: self.hashes.lock().clone().into(),
+            hashes: KeyMap(self.hashes.0.lock().clone().into()),
             has_keys: (!self.is_empty()).into(),
         }
     }
@@ -93,8 +112,7 @@ pub struct SharedHistory {
     pub(crate) sshd_hosts: Arc<KeySet>,
     /// The hosts on which a failure of sudo has been counted from PAM's line.
     pub(crate) sudo_pam_hosts: KeySet,
-    /// `[host, service, address]` for each remote client whose failure has been counted from PAM's line.
-    pub(crate) pam_failures: KeySet,
+    pub(crate) service_logins: ServiceLogins,
     /// The files and tags that have had an entry of nginx's error log.
     pub(crate) error_logs: KeySet,
     pub(crate) zeek_headers: Mutex<zeek::SharedHeaders>,
@@ -108,6 +126,16 @@ impl SharedHistory {
             legacy_pam_hosts: self.legacy_pam_hosts.clone(),
             sshd_hosts: self.sshd_hosts.clone(),
             error_logs: self.error_logs.clone(),
+            service_logins: self.service_logins.create_preview(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the history of one file, which must give the same events whenever it is read. It shares
+    /// only what is known of services that log to another file than PAM.
+    pub fn create_file_history(&self) -> Self {
+        Self {
+            service_logins: self.service_logins.create_file_history(),
             ..Self::default()
         }
     }

@@ -19,6 +19,7 @@ mod pack_parser;
 mod parser;
 mod record;
 mod repeats;
+mod service_logins;
 mod settings;
 mod syslog;
 mod text;

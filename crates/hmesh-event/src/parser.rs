@@ -164,6 +164,7 @@ impl Parser {
         }
         self.arena.reset();
         self.layouts.clear_if_stale();
+        self.time_parser.start_line();
         let line = decode_line(line, &self.arena)?;
         if line.is_empty() {
             return Ok(None);
@@ -227,6 +228,7 @@ impl Parser {
         if record.is_repeat_summary && record.repeat_count > MAX_REPEAT_COUNT {
             return Err(ParseError::TooManyRepeats(record.repeat_count));
         }
+        let former_dating = record.find_former_dating(line);
         let fields = record.fields.into_slice();
         let content = record.content.unwrap_or(Content::Document(fields));
         Ok(Some(Event {
@@ -252,7 +254,7 @@ impl Parser {
             line,
             fields,
             content,
-            former_dating: record.former_dating,
+            former_dating,
             continuation_index: record.continuation_index,
             is_ecs: record.is_ecs,
             unrecognised_program: record.unrecognised_program,

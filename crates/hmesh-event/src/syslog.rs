@@ -108,7 +108,7 @@ fn parse_rfc5424<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
     let (version, text) = split_digits(text);
     let (timestamp, text) = split_word(text.strip_prefix(' ').filter(|_| version.len() <= 2)?);
     let time_ms = record
-        .split_timestamp(timestamp)
+        .split_header_timestamp(timestamp)
         .map(|(time_ms, _)| time_ms);
     if time_ms.is_none() && !(has_priority && timestamp.contains('-')) {
         return None;
@@ -151,7 +151,7 @@ fn skip_structured_data(mut text: &str) -> &str {
 fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> Header<'a> {
     let has_bsd_time = text.starts_with(|character: char| character.is_ascii_uppercase());
     let Some((time_ms, text)) = record
-        .split_timestamp(text)
+        .split_header_timestamp(text)
         .or_else(|| split_unix_time(text))
     else {
         // Without a timestamp, only a priority or a process id distinguishes a tag from `error:`.

@@ -28,12 +28,15 @@ const MAX_LAG_MS: i64 = 2000;
 /// A device's unset clock counts as right within this distance. The copies of two relays then have one time.
 const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
+/// A header and its message are in one zone if their clocks are this close.
+const MAX_HEADER_DISTANCE_MS: i64 = 5 * 60_000;
+
 /// Returns whether `time_ms`, from a clock that has not been set, agrees with `reference_ms`.
 pub(crate) fn is_clock_right(time_ms: i64, reference_ms: i64) -> bool {
     time_ms.abs_diff(reference_ms) <= MAX_CLOCK_ERROR_MS
 }
 
-/// What a shipper states about the zone of a line. It overrides the input's zone.
+/// What a shipper or a header states about the zone of a line. It overrides the input's zone.
 #[derive(Clone, Copy, Default)]
 pub(crate) enum StatedZone<'a> {
     #[default]
@@ -46,9 +49,15 @@ pub(crate) enum StatedZone<'a> {
     Name(&'a str),
     /// A time that gives the offset, if it differs from the line's by a zone's offset and nothing else.
     Instant { time_ms: i64, may_lag: bool },
+    /// The time and the offset of a syslog header, which a relay in another zone may have written.
+    Header { time_ms: i64, minutes: i16 },
 }
 
 impl<'a> StatedZone<'a> {
+    pub fn is_from_shipper(self) -> bool {
+        !matches!(self, Self::Unknown | Self::Header { .. })
+    }
+
     /// Parses `+08:00`, `UTC` or `Asia/Singapore`. Other abbreviations are ambiguous.
     pub fn parse(text: &'a str) -> Option<Self> {
         let mut cursor = Cursor(text.as_bytes());
@@ -85,6 +94,8 @@ pub(crate) struct TimeParser {
     previous_local_ms: Cell<Option<i64>>,
     /// The last minute of the repeated hour that was given its earlier instant after both had passed.
     ambiguous_minute_ms: Cell<Option<i64>>,
+    /// A minute of the current line in the zone that it or its header states, and in the input's zone.
+    correction_ms: Cell<Option<(i64, i64)>>,
 }
 
 impl TimeParser {
@@ -94,6 +105,7 @@ impl TimeParser {
             cache: Cell::new(None),
             previous_local_ms: Cell::new(None),
             ambiguous_minute_ms: Cell::new(None),
+            correction_ms: Cell::new(None),
         }
     }
 
@@ -105,6 +117,41 @@ impl TimeParser {
     /// Forgets the stream's position in time.
     pub fn reset_stream(&mut self) {
         (self.cache, self.previous_local_ms) = Default::default();
+    }
+
+    /// Forgets what applies to one line.
+    #[inline]
+    pub fn start_line(&mut self) {
+        self.correction_ms = Cell::new(None);
+    }
+
+    /// If a zone that the line or its header states has given `time_ms`, returns the time in the input's
+    /// zone. A copy without that header has it, and so has the entry of release 0.3.3.
+    #[inline]
+    pub fn find_uncorrected_time(&self, time_ms: i64) -> Option<i64> {
+        let (stated_ms, local_ms) = self.correction_ms.get()?;
+        ((stated_ms..stated_ms + 60_000).contains(&time_ms)).then(|| time_ms - stated_ms + local_ms)
+    }
+
+    /// Returns the zone of the header whose timestamp was just parsed as `time_ms`, if that has an offset.
+    #[inline]
+    pub fn find_header_zone(&self, time_ms: i64) -> Option<StatedZone<'static>> {
+        let (civil, _, minute_ms) = self.cache.get()?;
+        let minutes = civil.offset_minutes?;
+        ((minute_ms..minute_ms + 60_000).contains(&time_ms))
+            .then_some(StatedZone::Header { time_ms, minutes })
+    }
+
+    /// Like [`Self::parse_value`], in a `zone` that the line itself states.
+    pub fn parse_in_own_zone(&self, text: &str, now_ms: i64, zone: StatedZone<'_>) -> Option<i64> {
+        let zone = match zone {
+            StatedZone::CurrentOffset(minutes) => StatedZone::Offset(minutes),
+            zone => zone,
+        };
+        let time_ms = self.parse_value(text, now_ms, &Cell::new(zone))?;
+        let local_ms = self.parse_value(text, now_ms, &Cell::default())?;
+        (self.correction_ms).set((time_ms != local_ms).then_some((time_ms, local_ms)));
+        Some(time_ms)
     }
 
     /// Parses a whole value: a date and time, or Unix time in any common unit.
@@ -226,6 +273,18 @@ impl TimeParser {
                     .to_offset(Timestamp::from_millisecond(now_ms).ok()?);
                 (input_offset.seconds() != i32::from(minutes) * 60)
                     .then(|| convert_with_offset(minutes))?
+            }
+            StatedZone::Header { time_ms, minutes } => {
+                let stated_ms = convert_with_offset(minutes)?;
+                let local_ms = self.convert_minute(civil, &self.time_zone, now_ms)?;
+                // A delayed message precedes its header, and no message follows it.
+                let max_distance_ms = MAX_HEADER_DISTANCE_MS.max(local_ms - time_ms - 1);
+                let is_stated =
+                    (-max_distance_ms..=MAX_HEADER_DISTANCE_MS).contains(&(stated_ms - time_ms));
+                (is_stated && stated_ms != local_ms).then(|| {
+                    self.correction_ms.set(Some((stated_ms, local_ms)));
+                    stated_ms
+                })
             }
             StatedZone::Instant { time_ms, may_lag } => {
                 let local_ms = convert_with_offset(0)?;

@@ -26,8 +26,8 @@ fn compile_pack(time_index: Option<usize>) -> Arc<RuleSet> {
 fn compile_rules_with_parser(rules: &str, time_index: Option<usize>) -> Arc<RuleSet> {
     let parser = time_index.map(|index| {
         let text = format!(
-            "name: app\nselect: {{starts-with: ['2027-']}}\n\
-             match: {{message: '(?<t0>[^ ]+) (?<t1>[^ ]+) bad'}}\nfields: {{'@timestamp': '{{t{index}}}'}}\n\
+            "name: app\nselect: {{starts-with: ['2027-', 'at ']}}\n\
+             match: {{message: '(?:at )?(?<t0>[^ ]+) (?<t1>[^ ]+) bad'}}\nfields: {{'@timestamp': '{{t{index}}}'}}\n\
              samples: [{{line: x, expected: {{event.dataset: null}}}}]"
         );
         ("parsers/app.yml", text)
@@ -115,6 +115,16 @@ fn a_line_that_a_new_parser_dates_counts_once() {
             }
         }
     }
+}
+
+#[test]
+fn a_line_without_a_header_counts_once_after_its_parsers_time_is_corrected() {
+    let rules = RULES.replace("host.name", "event.dataset");
+    let packs = [0, 1].map(|index| compile_rules_with_parser(&rules, Some(index)));
+    let lines = [0, 0, 1].map(|second| format!("at {}", format_message(second)));
+    let mut facts = derive_file(&packs[0], 1, &lines);
+    facts.extend(derive_file(&packs[1], 2, &lines));
+    assert_eq!(score_facts_with_rules(&packs[1], &facts), (3.0, 1));
 }
 
 /// Returns a pack in which `main` lists `one`, `two` and `three`, and only `matched` match the lines.

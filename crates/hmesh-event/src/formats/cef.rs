@@ -33,12 +33,11 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
         add_unescaped(name, value, record);
     }
     add_extension(text, record);
-    record.set_time(record.get_any(&["rt", "UNIFIutcTime"]));
+    let zone = record.get_any(&["dtz", "tz", "FTNTFGTtz", "ad.tz"]);
+    record.set_time_in_zone(record.get_any(&["rt", "UNIFIutcTime"]), zone);
     // `start` and `end` describe an activity, so they stand in only for a missing time.
     if record.time_ms.is_none() {
-        let [time, zone] = [&["start", "end"][..], &["tz", "FTNTFGTtz", "ad.tz"]]
-            .map(|names| record.get_any(names));
-        record.set_time(bumpalo::format!(in record.arena, "{}{}", time, zone).into_bump_str());
+        record.set_time_in_zone(record.get_any(&["start", "end"]), zone);
     }
     // Release 0.1 did not read these fields.
     let former_time_ms = record.time_ms;

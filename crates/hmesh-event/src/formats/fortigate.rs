@@ -64,10 +64,12 @@ fn map_fields(record: &mut Record<'_>) {
         record.get("action"),
     ) {
         ("traffic", _, action) => {
-            record.add_firewall_action(if action == "deny" {
-                FirewallAction::Deny
-            } else {
-                FirewallAction::Allow
+            // A session's last record counts. One for its start, and periodic statistics, may precede it.
+            let is_preliminary = action == "start" || record.get("logid") == "0000000020";
+            record.add_firewall_action(match action {
+                "deny" => FirewallAction::Deny,
+                _ if is_preliminary => FirewallAction::Log,
+                _ => FirewallAction::Allow,
             });
             record.copy_fields(&[("policyid", "rule.id")]);
         }

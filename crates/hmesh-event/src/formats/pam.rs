@@ -2,7 +2,7 @@
 
 use crate::record::{Record, SOURCE};
 use crate::text::{
-    split_digits, split_first, split_word, strip_any_prefix, take_after, take_before,
+    split_digits, split_first, split_last, split_word, strip_any_prefix, take_after, take_before,
 };
 
 /// Returns whether `batch` may have a PAM failure that counts or not according to a later record.
@@ -32,18 +32,19 @@ pub(super) fn add_fields<'a>(
     record: &mut Record<'a>,
 ) -> Option<()> {
     let legacy_service = program.strip_suffix("(pam_unix)");
-    let (module, service, text) =
+    let (module, context, text) =
         if let Some(text) = strip_any_prefix(message, &["(pam_unix) ", "pam_unix: "]) {
             ("pam_unix", program, text)
         } else if message.starts_with("pam_") {
             let (module, rest) = split_first(message, "(")?;
             let (context, text) = split_first(rest, "): ")?;
-            (module, take_before(context, ":"), text)
+            (module, context, text)
         } else if let Some(service) = legacy_service {
             ("pam_unix", service, message)
         } else {
             ("pam_unix", program, message.strip_prefix("PAM ")?)
         };
+    let service = take_before(context, ":");
     record.add_text("pam.module", module);
     record.add_text("service.name", service);
 
@@ -56,16 +57,19 @@ pub(super) fn add_fields<'a>(
         let user = add_attempt_details(details, service, record);
         // sudo's own summary includes the further failures.
         let is_summarized = program == "sudo" && !count.is_empty();
-        if !is_summarized && is_counted_failure(program, module, service, user, record) {
-            if get_action(service) == "sudo" {
-                record.history.shared.sudo_pam_hosts.insert(&[record.host]);
-            } else if !record.get(SOURCE.ip).is_empty() {
-                let client = [record.host, service, record.get(SOURCE.ip)];
-                record.history.shared.pam_failures.insert(&client);
-            }
-            record.add_authentication(get_action(service), false);
+        let services = [service, find_owner(program, details).unwrap_or(service)];
+        let logins = &record.history.shared.service_logins;
+        if logins.is_reported(services, record) {
+            (services.iter())
+                .for_each(|name| logins.defer_failure(name, record.get(SOURCE.ip), record));
+            record.add_text("event.action", "login_detail");
+        } else if !is_summarized && is_counted_failure(program, module, service, user, record) {
             record.multiply_repeat_count(count);
+            add_counted_failure(services, record);
         } else {
+            if module == "pam_unix" && !is_self_reporting(service) {
+                logins.defer_failure(service, user.unwrap_or(""), record);
+            }
             record.add_text("event.action", "login_detail");
         }
         // pam_unix names the user only if the account exists.
@@ -85,6 +89,8 @@ pub(super) fn add_fields<'a>(
         } else {
             record.add_authentication(get_action(service), true);
         }
+    } else if module == "pam_winbind" && context.ends_with(":auth") {
+        add_winbind_result(service, text, record);
     } else if let Some((state, user)) = text
         .strip_prefix("session ")
         .and_then(|text| split_first(text, " for user "))
@@ -115,6 +121,43 @@ pub(super) fn add_fields<'a>(
             .insert(&[record.host, service, user]);
         record.add_user(user);
     }
+    Some(())
+}
+
+/// Returns the program that has asked PAM, if an operator can choose the name of its service.
+fn find_owner(program: &str, details: &str) -> Option<&'static str> {
+    if take_before(details, " ruser=").ends_with(" tty=dovecot") {
+        return Some("dovecot");
+    }
+    strip_any_prefix(program, &["openvpn", "ovpn"]).map(|_| "openvpn")
+}
+
+/// `services` are PAM's name of the service, and the result of [`find_owner`] or that name again.
+fn add_counted_failure(services: [&str; 2], record: &mut Record<'_>) {
+    let (history, action) = (&record.history.shared, get_action(services[0]));
+    match action {
+        "sudo" => history.sudo_pam_hosts.insert(&[record.host]),
+        _ => history.service_logins.add_counted_failure(services, record),
+    }
+    record.add_authentication(action, false);
+}
+
+/// Parses `user 'NAME' RESULT`. The line names no client, so a failure takes that of pam_unix's line.
+fn add_winbind_result<'a>(service: &str, text: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let (account, result) = split_last(text.strip_prefix("user '")?, "' ")?;
+    let history = &record.history.shared;
+    if result == "granted access" && !is_self_reporting(service) {
+        (history.directory_accounts).insert(&[record.host, service, account]);
+    } else if result.starts_with("denied access")
+        && let Some([address, user]) =
+            (history.service_logins).find_deferred_failure(service, account, record)
+    {
+        record.add_text(SOURCE.ip, address);
+        record.add_user(user);
+        add_counted_failure([service; 2], record);
+        return Some(());
+    }
+    record.add_user(account);
     Some(())
 }
 

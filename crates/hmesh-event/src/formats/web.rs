@@ -151,7 +151,7 @@ fn split_forwarded_clients(text: &str) -> Option<(&str, &str)> {
 
 /// Returns the last address of `forwarded_for` and `peer` that is not private, since the client can
 /// forge those before it. If all are private, returns the last one before the final proxy.
-fn choose_client<'a>(forwarded_for: &'a str, peer: &'a str) -> &'a str {
+pub(crate) fn choose_client<'a>(forwarded_for: &'a str, peer: &'a str) -> &'a str {
     let addresses = [peer]
         .into_iter()
         .chain(forwarded_for.rsplit(','))

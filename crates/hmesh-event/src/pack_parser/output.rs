@@ -3,7 +3,9 @@
 use bumpalo::collections::Vec as ArenaVec;
 
 use super::Scope;
-use crate::formats::windows;
+use crate::fingerprint::Content;
+use crate::formats::{web, windows};
+use crate::former_identity::FormerDating;
 use crate::is_derived_field;
 use crate::record::{DESTINATION, FirewallAction, Record, SOURCE};
 
@@ -90,7 +92,7 @@ impl<'a> Outputs<'a> {
 pub(super) fn add_fields<'a>(
     parser_name: &'a str,
     mut kind: Option<EventKind>,
-    mut pam_services: impl Iterator<Item = &'a String>,
+    pam_services: impl Iterator<Item = &'a String>,
     scope: &Scope<'a>,
     record: &mut Record<'a>,
 ) {
@@ -113,10 +115,7 @@ pub(super) fn add_fields<'a>(
             record.add_text(key, value);
         }
     }
-    let header_time_ms = record.time_ms;
-    let is_dated = record.set_time(outputs.take_value("@timestamp"));
-    record.is_dated_by_parser = Some(is_dated);
-    record.set_former_time(header_time_ms.filter(|_| is_dated));
+    add_time(&mut outputs, scope, record);
     let [
         transport,
         source,
@@ -133,19 +132,14 @@ pub(super) fn add_fields<'a>(
     .map(|name| outputs.take_value(name));
     record.add_connection(
         transport,
-        (source, source_port),
+        (choose_source(source), source_port),
         (destination, destination_port),
     );
     record.add_user(outputs.take_value("user.name"));
-    let count = outputs.take_value("event.count");
-    let (host, address) = (record.host, record.get(SOURCE.ip));
-    let pam_failures = &record.history.shared.pam_failures;
-    if kind == Some(EventKind::LoginFailure)
-        && pam_services.any(|service| pam_failures.contains(&[host, service, address]))
-    {
-        kind = Some(EventKind::LoginDetail);
-    } else {
-        record.multiply_repeat_count(count);
+    let single_count = record.repeat_count;
+    record.multiply_repeat_count(outputs.take_value("event.count"));
+    if !compare_with_pam(kind, pam_services, record) {
+        (kind, record.repeat_count) = (Some(EventKind::LoginDetail), single_count);
     }
     if let Some(kind) = kind {
         add_classification(kind, &mut outputs, record);
@@ -166,6 +160,60 @@ pub(super) fn add_fields<'a>(
         record.add_text("event.dataset", parser_name);
     }
     record.remove_overridden_fields(old_count.min(record.fields.len()));
+}
+
+/// Applies `@timestamp` in the zone `event.timezone`, and the `@id` of a line that has such a time.
+fn add_time<'a>(outputs: &mut Outputs<'a>, scope: &Scope<'a>, record: &mut Record<'a>) {
+    let find_value = |name| {
+        let binding = scope.bindings.iter().rfind(|(other, _)| *other == name);
+        binding.map_or("", |(_, value)| *value)
+    };
+    let header_time_ms = record.time_ms;
+    let is_dated = record.set_time_in_zone(
+        outputs.take_value("@timestamp"),
+        find_value("event.timezone"),
+    );
+    record.is_dated_by_parser = Some(is_dated);
+    record.set_former_time(header_time_ms.filter(|_| is_dated));
+    if is_dated && !find_value("@id").is_empty() {
+        let identity = Content::from_field("event.id", find_value("@id"), record.arena);
+        let content = record.content.replace(identity);
+        let time_ms = header_time_ms.or(record.time_ms);
+        record.former_dating = time_ms.map(|time_ms| FormerDating { time_ms, content });
+    }
+}
+
+/// Returns `source`, or its client if it is a list of forwarded addresses.
+fn choose_source(source: &str) -> &str {
+    match source.contains(',') {
+        true => web::choose_client(source, ""),
+        false => source,
+    }
+}
+
+/// Removes the failures that PAM has counted for one of `services` from the count of `record`. Returns
+/// false if none are left.
+fn compare_with_pam<'a>(
+    kind: Option<EventKind>,
+    services: impl Iterator<Item = &'a String>,
+    record: &mut Record<'a>,
+) -> bool {
+    let logins = &record.history.shared.service_logins;
+    for service in services {
+        if kind == Some(EventKind::LoginSuccess) {
+            logins.add_success(service, record);
+        } else if kind == Some(EventKind::LoginFailure) {
+            record.repeat_count -=
+                logins.take_counted_failures(service, record.repeat_count, record);
+            if record.get("user.name").is_empty()
+                && let Some([_, user]) =
+                    logins.find_deferred_failure(service, record.get(SOURCE.ip), record)
+            {
+                record.add_user(user);
+            }
+        }
+    }
+    record.repeat_count > 0 || kind != Some(EventKind::LoginFailure)
 }
 
 fn add_classification<'a>(kind: EventKind, outputs: &mut Outputs<'a>, record: &mut Record<'a>) {

@@ -33,6 +33,7 @@ pub struct Pattern {
     syntax: Hir,
     /// The named groups, from left to right.
     groups: Vec<Group>,
+    has_wildcard: bool,
     /// The greedy reading, and the lazy one if it differs. Most nodes never see most formats.
     regexes: OnceLock<Result<Vec<Regex>, String>>,
 }
@@ -57,10 +58,11 @@ impl Pattern {
             return Err(format!("the pattern has over {MAX_GROUP_COUNT} groups"));
         }
         let mut groups = Vec::new();
-        collect_groups(&syntax, &mut groups);
+        let has_wildcard = collect_groups(&syntax, &mut groups);
         Ok(Self {
             syntax,
             groups,
+            has_wildcard,
             regexes: OnceLock::new(),
         })
     }
@@ -73,6 +75,11 @@ impl Pattern {
     /// Returns the names of the groups.
     pub fn iter_group_names(&self) -> impl Iterator<Item = &str> {
         self.groups.iter().map(|group| &*group.name)
+    }
+
+    /// Returns whether a wildcard, and so a client's text, may decide where a group lies.
+    pub(super) fn has_exposed_groups(&self) -> bool {
+        self.has_wildcard && !self.groups.is_empty()
     }
 
     pub(super) fn captures_free_text(&self) -> bool {

@@ -20,7 +20,7 @@ use crate::json::LayoutCache;
 use crate::repeats::LogPosition;
 use crate::settings::FormatSelection;
 use crate::text::split_digits;
-use crate::time::{StatedZone, TimeParser};
+use crate::time::{StatedZone, TimeParser, floor_to_second};
 use crate::{Field, ParserSet, ValueKind, is_derived_field};
 
 pub(crate) struct Record<'a> {
@@ -145,6 +145,28 @@ impl<'a> Record<'a> {
     pub fn set_former_time(&mut self, time_ms: Option<i64>) {
         let content = None;
         self.former_dating = time_ms.map(|time_ms| FormerDating { time_ms, content });
+    }
+
+    /// Returns under which other identity the event of `line` may have been logged.
+    #[inline]
+    pub fn find_former_dating(&self, line: &'a str) -> Option<FormerDating<'a>> {
+        let is_changed = |former: &FormerDating<'_>| {
+            let second_ms = self.time_ms.map(floor_to_second);
+            former.content.is_some() || Some(floor_to_second(former.time_ms)) != second_ms
+        };
+        let find_uncorrected = || {
+            let (time_ms, content) = (self.time_parser.find_uncorrected_time(self.time_ms?)?, None);
+            Some(FormerDating { time_ms, content })
+        };
+        // Without a parser, the line has no time. This mark pairs the readings of two parsers.
+        let build_undated = || FormerDating {
+            time_ms: 0,
+            content: Some(Content::from_field("", line, self.arena)),
+        };
+        (self.former_dating.filter(is_changed))
+            .or_else(find_uncorrected)
+            .or(self.former_dating)
+            .or_else(|| (self.is_dated_by_parser == Some(true)).then(build_undated))
     }
 
     /// Makes `text` the event's identity. A format calls this if its message starts after a header
@@ -279,7 +301,7 @@ impl<'a> Record<'a> {
     /// Notes that a shipper may have parsed the present time from a timestamp without a zone, unless it
     /// states the zone. `may_lag` says that it may also have taken it from its clock a moment later.
     pub fn set_parsed_instant(&mut self, may_lag: bool) {
-        if let (Some(time_ms), StatedZone::Unknown) = (self.time_ms, self.zone.get()) {
+        if let Some(time_ms) = self.time_ms.filter(|_| !self.zone.get().is_from_shipper()) {
             self.zone.set(StatedZone::Instant { time_ms, may_lag });
         }
     }
@@ -289,6 +311,26 @@ impl<'a> Record<'a> {
     pub fn split_timestamp<'t>(&self, text: &'t str) -> Option<(i64, &'t str)> {
         self.time_parser
             .split_timestamp(text, self.now_ms, &self.zone)
+    }
+
+    /// Like [`Self::split_timestamp`], for a syslog header. Its offset may apply to later timestamps.
+    #[inline]
+    pub fn split_header_timestamp<'t>(&self, text: &'t str) -> Option<(i64, &'t str)> {
+        let (time_ms, rest) = self.split_timestamp(text)?;
+        if !self.zone.get().is_from_shipper()
+            && let Some(zone) = self.time_parser.find_header_zone(time_ms)
+        {
+            self.zone.set(zone);
+        }
+        Some((time_ms, rest))
+    }
+
+    /// Like [`Self::set_time`], for a line that may state the offset or name `zone` in another field.
+    pub fn set_time_in_zone(&mut self, value: &str, zone: &str) -> bool {
+        let time_ms = (StatedZone::parse(zone))
+            .and_then(|zone| self.time_parser.parse_in_own_zone(value, self.now_ms, zone));
+        self.time_ms = time_ms.or(self.time_ms);
+        time_ms.is_some() || self.set_time(value)
     }
 
     /// Sets the event's time if `value` is a timestamp, and returns whether it is.

@@ -54,10 +54,10 @@ impl Ingestor {
                 ..ParserOptions::default()
             })
         });
-        // A file must give the same events whenever it is read.
-        if !protocol.counts_equal_lines() {
-            parser.set_shared_history(self.history.shared.clone());
-        }
+        parser.set_shared_history(match protocol.counts_equal_lines() {
+            true => Arc::new(self.history.shared.create_file_history()),
+            false => self.history.shared.clone(),
+        });
         EventStream {
             shift_ms: 0,
             settings: Arc::default(),

@@ -12,6 +12,7 @@ mod parsers;
 mod rollback;
 mod routing;
 mod selectors;
+mod service_logins;
 mod stamps;
 
 use hmesh_event::Parser;

@@ -214,6 +214,54 @@ fn a_clients_text_chooses_neither_the_address_nor_the_outcome() {
 }
 
 #[test]
+fn a_clients_text_chooses_no_address_through_another_case_or_pattern() {
+    let [plain, detailed] = ["", " with client .*"]
+        .map(|suffix| format!("'refused (?<user.name>.*) from (?<source.ip>[^ ]+){suffix}'"));
+    let [plain_alias, detailed_alias] = [(&plain, "a"), (&detailed, "b")].map(|(pattern, name)| {
+        let pattern = pattern.replace("source.ip", name);
+        format!("{{match: {{message: {pattern}}}, fields: {{source.ip: '{{{name}}}'}}}}")
+    });
+    for keys in [
+        format!("cases: [{{match: {{message: {plain}}}}}, {{match: {{message: {detailed}}}}}]"),
+        format!("cases: [{plain_alias}, {detailed_alias}]"),
+        format!("cases: [{{match: {{message: [{plain}, {detailed}]}}}}]"),
+        format!("match: {{message: [{plain}, {detailed}]}}"),
+    ] {
+        let mut parser = build_parser(&format!(
+            "select: {{tags: app}}\nevent: login_failure\n{keys}"
+        ));
+        for (suffix, address) in [
+            ("", json!("192.0.2.1")),
+            (" with client x", json!("192.0.2.1")),
+            (" with client x from 10.9.9.9", Value::Null),
+            (
+                " with client x from 10.9.9.9 with client y from 10.9.9.9",
+                Value::Null,
+            ),
+        ] {
+            let line = format!("Jan  8 09:00:00 h app: refused ops from 192.0.2.1{suffix}");
+            let expected = json!({"event.outcome": "failure", "source.ip": address});
+            assert_fields(&mut parser, &line, expected);
+        }
+    }
+}
+
+#[test]
+fn a_more_general_pattern_clears_no_value_of_a_specific_one() {
+    let mut parser = build_parser(
+        "select: {tags: app}\nmatch:\n  message:\n\
+         \x20 - 'from (?<source.ip>[0-9.]+):(?<source.port>[0-9]+) user (?<user.name>.*) refused'\n\
+         \x20 - 'from (?<source.ip>[^ ]+) user (?<user.name>.*)'\n\
+         \x20 - '.*'",
+    );
+    assert_fields(
+        &mut parser,
+        "Jan  8 09:00:00 h app: from 192.0.2.1:7 user ops refused",
+        json!({"source.ip": "192.0.2.1", "source.port": 7, "user.name": "ops"}),
+    );
+}
+
+#[test]
 fn a_parser_changes_no_identity_of_a_line_or_an_object_that_it_does_not_date() {
     let mut text_parser = build_parser(
         "select: {starts-with: 'bad '}\nmatch: {message: 'bad (?<user.name>.*)'}\nfields: {host.name: b, event.id: c}",
@@ -264,6 +312,44 @@ fn a_line_with_its_own_time_is_one_event_on_every_path() {
     let relayed = format!("Jan  8 09:00:00 h app: {line}");
     for copy in [relayed, wrap_in_filebeat(line, "2027-01-08T09:00:05Z")] {
         assert_eq!(get_identity(&mut parser, &copy), (time_ms, fingerprint));
+    }
+}
+
+#[test]
+fn the_exports_of_one_sign_in_are_one_event() {
+    let mut parser = create_parser(get_builtin_parsers());
+    let mut identify_export = |id: &str, code: u32, second: u32| {
+        let properties = json!({"id": id, "createdDateTime": "2027-01-08T09:00:00Z",
+            "userPrincipalName": "ops@example.com", "status": {"errorCode": code}});
+        let time = format!("2027-01-08T09:01:0{second}Z");
+        let export = json!({"time": time, "properties": properties});
+        get_identity(&mut parser, &export.to_string())
+    };
+    let first = identify_export("a", 50126, 1);
+    assert_eq!(identify_export("a", 50126, 2), first);
+    assert_ne!(identify_export("b", 50126, 1), first);
+    assert_ne!(identify_export("a", 0, 1), first);
+}
+
+/// The expected marks are the times and fingerprints that release 0.3.3 gives these lines.
+#[test]
+fn a_line_with_a_new_time_or_identity_records_its_previous_one() {
+    let mut parser = create_parser(get_builtin_parsers());
+    for line in [
+        r#"device="SFW" date=2027-01-08 time=09:00:00 timezone="+03" log_type="Firewall""#,
+        "CEF:0|V|P|1|1|deny|5|rt=Jan 08 2027 09:00:00 dtz=Asia/Singapore",
+        "2027-01-08T09:00:01+08:00 relay Jan  8 09:00:00 crane sshd[4]: Invalid user a",
+        r#"{"id":"a","createdDateTime":"2027-01-08T09:00:00Z","userPrincipalName":"a","status":{"errorCode":0}}"#,
+    ] {
+        let (_, fingerprint) = get_identity(&mut Parser::default(), line);
+        let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+        let marks = (event.iter_former_identities())
+            .map(|former| (former.time_ms, former.get_fingerprint(0)));
+        assert_eq!(
+            Vec::from_iter(marks),
+            [(NOW_MS - 3_600_000, fingerprint)],
+            "{line}"
+        );
     }
 }
 

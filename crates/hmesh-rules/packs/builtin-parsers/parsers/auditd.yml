@@ -14,7 +14,10 @@ cases:
   - when: {event.code: [USER_LOGIN, USER_AUTH, USER_ERR, USER_ACCT]}
     # An account with a space or a quote is written in hexadecimal.
     match:
-      text: '[^'']*msg=''op=[^ ]+ (?:grantors=[^ ]+ )?(?:acct="(?<user.name>[^" ]*)" |(?:acct|id)=[^ ]+ )?exe="(?<process.executable>[^"]*)" hostname=[^ ]+ addr=(?<source.ip>[^ ]+) terminal=[^ ]+ res=(?<auditd.result>[a-z]+)''.*'
+      text: '[^'']*msg=''op=[^ ]+ (?:grantors=[^ ]+ )?(?:acct="(?<user.name>[^" ]*)" |(?:acct|id)=[^ ]+ )?exe="(?<process.executable>[^"]*)" hostname=[^ ]+ addr=(?<source.ip>[^ ]+) terminal=[^ ]+ res=(?<auditd.result>[a-z]+)''(?<enrichment>.*)'
+      # A successful login has only the account's number, whose name the enriched format appends.
+      enrichment: ['(?:[^ ]* )*ID="unset".*', '(?:[^ ]* )*ID="(?<account>[^"(]*)".*', '.*']
+    fields: {user.name: ['{user.name}', '{account}']}
     event: login_detail
   - fields: {process.executable: '{exe}'}
 samples:
@@ -30,8 +33,9 @@ description: >
   Counts the audit records of logins. Declare it as `parser:auditd_logins` only for a host whose lines
   of sshd and PAM reach no node.
 match:
-  message: '(?:node=(?<host.name>[^ ]+) )?type=(?<event.code>USER_AUTH|USER_LOGIN) msg=audit\((?<time>[0-9.]+):[0-9]+\): [^'']*msg=''op=(?<operation>[^ ]+) (?:grantors=[^ ]+ )?(?:acct="(?<user.name>[^" ]*)" |(?:acct|id)=[^ ]+ )?exe="(?<process.executable>[^"]*)" hostname=[^ ]+ addr=(?<source.ip>[^ ?]+) terminal=[^ ]+ res=(?<result>[a-z]+)''.*'
-fields: {'@timestamp': '{time}'}
+  message: '(?:node=(?<host.name>[^ ]+) )?type=(?<event.code>USER_AUTH|USER_LOGIN) msg=audit\((?<time>[0-9.]+):[0-9]+\): [^'']*msg=''op=(?<operation>[^ ]+) (?:grantors=[^ ]+ )?(?:acct="(?<user.name>[^" ]*)" |(?:acct|id)=[^ ]+ )?exe="(?<process.executable>[^"]*)" hostname=[^ ]+ addr=(?<source.ip>[^ ?]+) terminal=[^ ]+ res=(?<result>[a-z]+)''(?<enrichment>.*)'
+  enrichment: ['(?:[^ ]* )*ID="unset".*', '(?:[^ ]* )*ID="(?<account>[^"(]*)".*', '.*']
+fields: {'@timestamp': '{time}', user.name: ['{user.name}', '{account}']}
 cases:
   - {when: {operation: 'PAM:authentication', result: failed}, event: login_failure}
   - {when: {event.code: USER_LOGIN, result: success}, event: login_success}
@@ -39,5 +43,7 @@ cases:
 samples:
   - line: "type=USER_AUTH msg=audit(1709452801.250:71): pid=9 uid=0 msg='op=PAM:authentication grantors=? acct=\"cook\" exe=\"/usr/sbin/sshd\" hostname=? addr=192.0.2.7 terminal=ssh res=failed'"
     expected: {event.outcome: failure, source.ip: 192.0.2.7, user.name: cook}
+  - line: "type=USER_LOGIN msg=audit(1709452802.000:73): pid=9 uid=0 msg='op=login id=1000 exe=\"/usr/sbin/sshd\" hostname=? addr=192.0.2.7 terminal=ssh res=success'\x1dUID=\"root\" ID=\"cook\""
+    expected: {event.outcome: success, user.name: cook}
   - line: "type=USER_LOGIN msg=audit(1709452801.260:72): pid=9 uid=0 msg='op=login acct=\"cook\" exe=\"/usr/sbin/sshd\" hostname=? addr=192.0.2.7 terminal=ssh res=failed'"
     expected: {event.outcome: null}

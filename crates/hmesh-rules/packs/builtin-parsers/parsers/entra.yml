@@ -10,6 +10,8 @@ fields:
   user.name: ['{properties.userPrincipalName}', '{userPrincipalName}', '{UserPrincipalName}']
   source.ip: ['{properties.ipAddress}', '{callerIpAddress}', '{ipAddress}', '{IPAddress}']
   service.name: ['{properties.appDisplayName}', '{appDisplayName}', '{AppDisplayName}']
+  # A sign-in may be exported several times. Its steps share its id, and differ in their code.
+  '@id': ['{properties.id} {event.code} {user.name}', '{id} {event.code} {user.name}', '{Id} {event.code} {user.name}']
 cases:
   - {when: {event.code: 0}, match: &account {user.name: '.+'}, event: login_success}
   - {when: {event.code: 50034}, event: login_failure, fields: {user.exists: 'false'}}

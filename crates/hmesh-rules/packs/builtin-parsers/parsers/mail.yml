@@ -7,6 +7,7 @@ match:
     - 'warning: [^ \[]*\[(?<source.ip>[^ \]]+)\](?::(?<source.port>[0-9]+))?: SASL [^ ]+ authentication failed(?<failure>.*)'
     - '[0-9A-Za-z]+: client=[^ \[]*\[(?<source.ip>[^ \]]+)\](?::(?<source.port>[0-9]+))?, sasl_method=[^ ,]+, sasl_username=(?<user.name>[^,]*)(?<success>,.*|)'
 fields: {network.protocol: smtp}
+counted-by-pam: [dovecot, smtp]
 cases:
   # The client has tried no password.
   - match: {failure: ': (?:Connection lost to authentication server|Invalid authentication mechanism)(?:,.*)?'}
@@ -15,7 +16,6 @@ cases:
       message: 'warning: .*'
       failure: ['[^,]*, sasl_username=(?:\(unavailable\)|(?<user.name>.*))', '.*']
     event: login_failure
-    counted-by-pam: [dovecot]
   - event: login_success
 samples:
   - line: 'Mar  3 08:00:01 mx postfix/submission/smtpd[77]: warning: unknown[2001:db8::7]:50111: SASL PLAIN authentication failed: (reason unavailable), sasl_username=cook@ship.example'
@@ -38,6 +38,7 @@ select:
   contains: [' rip=']
 match:
   message: ['(?:imap|pop3|managesieve|submission)-login: (?:Info: )?(?<text>.*)', 'Info: (?<text>.*)']
+counted-by-pam: [dovecot]
 cases:
   - match:
       text: '(?:Login|Logged in): user=<(?<user.name>.*)>, (?:method=[^ ,]+, )?rip=(?<source.ip>[^ ,]+)(?:, .*)?'
@@ -45,7 +46,6 @@ cases:
   - match:
       text: '[^<]*\((?:auth failed, (?<event.count>[0-9]+) attempts[^)<]*|proxy dest auth failed)\)(?: \([a-z_]+\))?: (?:user=<(?<user.name>.*)>, )?(?:method=[^ ,]+, )?rip=(?<source.ip>[^ ,]+)(?:, .*)?'
     event: login_failure
-    counted-by-pam: [dovecot]
 samples:
   - line: 'Mar  3 08:00:01 mx dovecot: pop3-login: Aborted login (auth failed, 2 attempts in 6 secs): user=<cook>, method=PLAIN, rip=192.0.2.7, lip=10.0.0.2, session=<a1>'
     expected: {event.outcome: failure, event.count: 2, source.ip: 192.0.2.7, user.name: cook}

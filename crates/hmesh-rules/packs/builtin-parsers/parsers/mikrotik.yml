@@ -30,7 +30,7 @@ select:
   # So is a prefix that ends in a colon.
   - {starts-with: ['input: in:', 'forward: in:']}
 match:
-  message: '(?:firewall,[a-z,]+ )?(?:(?:(?<rule.name>[^"]*?) )?[^ "]+: )?in:(?<observer.ingress.interface.name>[^,]*?) out:[^,]*,(?: connection-[^ ]+)*(?: src-mac [^ ]+,)? proto (?<network.transport>[A-Za-z0-9]+)(?: \((?<detail>[^)]*)\))?, (?<ends>[^ ,]+), .*'
+  message: '(?:firewall,[a-z,]+ )?(?:(?:(?<rule.name>[^"]*?) )?[^ "]+: )?in:(?<observer.ingress.interface.name>[^,]*?) out:[^,]*,(?: (?:connection|packet|routing)-[^"]*?)?(?: src-mac [^ ]+,)? proto (?<network.transport>[A-Za-z0-9]+)(?: \((?<detail>[^)]*)\))?, (?<ends>[^ ,]+), .*'
   ends:
     - '(?<source.ip>[0-9.]+|\[[^\]]+\]):(?<source.port>[0-9]+)->(?<destination.ip>[0-9.]+|\[[^\]]+\]):(?<destination.port>[0-9]+)'
     - '(?<source.ip>[^>]+)->(?<destination.ip>[^>]+)'

@@ -4,6 +4,7 @@ select: {starts-with: ['device_name="', 'device="SFW"'], contains: [' log_type="
 decode: key-value
 fields:
   '@timestamp': ['{timestamp}', '{date} {time}']
+  event.timezone: '{timezone}'
   source.ip: '{src_ip}'
   source.port: '{src_port}'
   destination.ip: '{dst_ip}'

@@ -5,7 +5,7 @@ cases:
   - match:
       message: 'authentication failure; rhost=(?<source.ip>[^ \[]+|\[[^ \]]+\])(?::(?<source.port>[0-9]+))? user=(?<user.name>[^ ]*@pam) msg=[^n].*'
     event: login_failure
-    counted-by-pam: [proxmox-ve-auth, proxmox-backup-auth, common-auth]
+    counted-by-pam: &services [proxmox-ve-auth, proxmox-backup-auth, common-auth]
   - match:
       message: 'authentication failure; rhost=(?<source.ip>[^ \[]+|\[[^ \]]+\])(?::(?<source.port>[0-9]+))? user=(?<user.name>.*) msg=no such user.*'
     event: login_failure
@@ -16,6 +16,7 @@ cases:
   - match:
       message: "(?:<[^ >]+> )?successful auth for user '(?<user.name>[^ ]+)'"
     event: login_success
+    counted-by-pam: *services
 samples:
   - line: "Mar  3 08:00:01 pve pvedaemon[9]: authentication failure; rhost=2001:db8::7 user=cook@pam msg=no such user ('cook@pam')"
     expected: {event.outcome: failure, source.ip: '2001:db8::7', user.name: cook@pam, user.exists: 'false'}
@@ -27,12 +28,13 @@ samples:
 name: opnsense
 description: Logins at the web interfaces of OPNsense and pfSense. The `pfsense` format reads their packet logs.
 select: {tags: [audit, opnsense, php-fpm, php, php-cgi], starts-with: [/], contains: [" '"]}
+# pfSense appends a client's X-Forwarded-For header to its address, in brackets.
 cases:
   - match:
-      message: "/[^ ]*: (?:Web GUI|webConfigurator) authentication error for (?:user )?'(?<user.name>.*)' from:? (?<source.ip>[^ ]+)"
+      message: "/[^ ]*: (?:Web GUI|webConfigurator) authentication error for (?:user )?'(?<user.name>.*)' from:? (?<source.ip>[^ \\[]+)(?:\\[.*\\])?"
     event: login_failure
   - match:
-      message: "/[^ ]*: Successful login for user '(?<user.name>.*)' from:? (?<source.ip>[^ ]+)(?: \\([^()]*\\))?"
+      message: "/[^ ]*: Successful login for user '(?<user.name>(?:[^']|'[^ ])*)' from:? (?<source.ip>[^ \\[]+)(?:[ \\[].*)?"
     event: login_success
 samples:
   - line: "<35>1 2024-03-03T08:00:01Z fw audit 9 - - /index.php: Web GUI authentication error for 'x' from 10.9.9.9' from 2001:db8::7"

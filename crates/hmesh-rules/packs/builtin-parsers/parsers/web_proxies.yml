@@ -3,7 +3,7 @@ description: Traefik's access log as JSON. Its common format is read as `web_acc
 select: {has-field: [DownstreamStatus]}
 decode: json
 # Behind a trusted proxy, `ClientHost` is the list of forwarded addresses.
-match: {ClientHost: '(?:.*, ?)?(?<source.ip>[^ ,]+)'}
+match: {ClientHost: '(?<source.ip>.+)'}
 event: http_request
 fields:
   source.port: '{ClientPort}'

@@ -1,0 +1,118 @@
+//! One attempt that both PAM and its service log.
+
+use hmesh_event::Parser;
+use hmesh_rules::get_builtin_parsers;
+
+/// 2027-01-08T10:00:00Z
+const NOW_MS: i64 = 1_799_402_400_000;
+
+const DOVECOT_PAM: &str = "auth[4]: pam_unix(dovecot:auth): authentication failure; logname= uid=0 euid=0 tty=dovecot ruser=ops rhost=192.0.2.1";
+const DOVECOT_FAILURE: &str =
+    "dovecot: imap-login: Disconnected (auth failed, 1 attempts): user=<ops>, rip=192.0.2.1";
+const DOVECOT_SUCCESS: &str = "dovecot: imap-login: Login: user=<ops>, rip=192.0.2.1";
+const POSTFIX_FAILURE: &str = "postfix/smtpd[7]: warning: a[192.0.2.1]: SASL PLAIN authentication failed: x, sasl_username=ops";
+const POSTFIX_SUCCESS: &str =
+    "postfix/smtpd[7]: 4F2A: client=a[192.0.2.1], sasl_method=PLAIN, sasl_username=ops";
+const OPENVPN_PAM: &str = "openvpn[4]: pam_unix(login:auth): authentication failure; logname= uid=0 euid=0 tty= ruser= rhost=192.0.2.1  user=ops";
+const OPENVPN_FAILURE: &str =
+    "openvpn[9]: 192.0.2.1:5 TLS Auth Error: Auth Username/Password verification failed for peer";
+const OPENVPN_SUCCESS: &str =
+    "openvpn[9]: 192.0.2.1:5 TLS: Username/Password authentication succeeded for username 'ops'";
+const FTP_PAM: &str = "vsftpd: pam_unix(vsftpd:auth): authentication failure; logname= uid=0 euid=0 tty=ftp ruser=ops rhost=192.0.2.1  user=ops";
+const WINBIND_FAILURE: &str = "vsftpd: pam_winbind(vsftpd:auth): user 'ops' denied access (incorrect password or invalid membership)";
+const WINBIND_SUCCESS: &str = "vsftpd: pam_winbind(vsftpd:auth): user 'ops' granted access";
+
+/// PAM's line, and the lines that follow it after a wrong and a right password.
+const SERVICES: [[&str; 3]; 4] = [
+    [DOVECOT_PAM, DOVECOT_FAILURE, DOVECOT_SUCCESS],
+    [DOVECOT_PAM, POSTFIX_FAILURE, POSTFIX_SUCCESS],
+    [OPENVPN_PAM, OPENVPN_FAILURE, OPENVPN_SUCCESS],
+    [FTP_PAM, WINBIND_FAILURE, WINBIND_SUCCESS],
+];
+
+fn create_parser() -> Parser {
+    let mut parser = Parser::default();
+    parser.set_pack_parsers(get_builtin_parsers());
+    parser
+}
+
+/// Parses `messages` in batches of `batch_size`, and returns the number of failures, each of which must
+/// have its address and user.
+fn count_failures(parser: &mut Parser, messages: &[&str], batch_size: usize) -> u32 {
+    let mut failure_count = 0;
+    for batch in messages.chunks(batch_size) {
+        let lines = batch
+            .iter()
+            .map(|text| format!("Jan  8 09:00:00 mx {text}\n"));
+        let lines = String::from_iter(lines);
+        parser.preview_lines(lines.as_bytes());
+        for line in lines.lines() {
+            let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+            if event.get("event.outcome") == Some("failure") {
+                let client = ["source.ip", "user.name"].map(|name| event.get(name));
+                assert_eq!(client, [Some("192.0.2.1"), Some("ops")], "{line}");
+                failure_count += event.repeat_count;
+            }
+        }
+    }
+    failure_count
+}
+
+#[test]
+fn a_module_that_fails_before_a_successful_login_is_no_failure() {
+    for [pam, _, success] in SERVICES {
+        let messages = [pam, success].repeat(6);
+        assert_eq!(
+            count_failures(&mut create_parser(), &messages, 12),
+            0,
+            "{success}"
+        );
+        // The first PAM line is acknowledged before its successor has arrived.
+        assert_eq!(
+            count_failures(&mut create_parser(), &messages, 1),
+            1,
+            "{success}"
+        );
+    }
+}
+
+#[test]
+fn a_wrong_password_counts_once_in_any_batching_before_and_after_a_login() {
+    for [pam, failure, success] in SERVICES {
+        let attempts = [
+            [pam, failure].repeat(2),
+            vec![success],
+            [pam, failure].repeat(3),
+        ]
+        .concat();
+        for batch_size in 1..=attempts.len() {
+            let failure_count = count_failures(&mut create_parser(), &attempts, batch_size);
+            assert_eq!(failure_count, 5, "{failure} in batches of {batch_size}");
+        }
+        assert_eq!(count_failures(&mut create_parser(), &[pam; 3], 3), 3);
+    }
+}
+
+#[test]
+fn attempts_that_span_another_clients_first_login_count_once() {
+    let success = DOVECOT_SUCCESS.replace("192.0.2.1", "192.0.2.2");
+    let failure = DOVECOT_FAILURE.replace("1 attempts", "3 attempts");
+    let messages = [DOVECOT_PAM, &success, DOVECOT_PAM, DOVECOT_PAM, &failure];
+    assert_eq!(count_failures(&mut create_parser(), &messages, 1), 3);
+}
+
+#[test]
+fn a_failure_of_dovecot_counts_once_under_any_pam_service() {
+    for service in ["(imap:", "(dovecot-mail:"] {
+        let pam = DOVECOT_PAM.replace("(dovecot:", service);
+        let messages = [&pam, DOVECOT_FAILURE, &pam, POSTFIX_FAILURE];
+        assert_eq!(count_failures(&mut create_parser(), &messages, 4), 2);
+    }
+}
+
+#[test]
+fn a_login_at_one_service_hides_no_failure_of_another() {
+    let telnet = OPENVPN_PAM.replace("openvpn[4]", "login[4]");
+    let messages = [OPENVPN_SUCCESS, DOVECOT_SUCCESS, &telnet, FTP_PAM];
+    assert_eq!(count_failures(&mut create_parser(), &messages, 4), 2);
+}
