@@ -207,7 +207,7 @@ pub struct RevokeArguments {
     /// For a site authority: a node that it enrolled, whose history stays valid. Repeatable
     #[arg(long, value_name = "NAME", conflicts_with = "void_history")]
     keep_history_of: Vec<String>,
-    /// Revoke an operator at a server that is cut off, although that may undo commands which it lacks
+    /// Revoke an operator or a console at a server that is cut off, although that may undo commands which it lacks
     #[arg(long)]
     force: bool,
     /// The authority that must renew nothing under this key, if CERTIFICATE is not in its directory
@@ -234,17 +234,24 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
                 "--keep-history-of needs the certificate of a site authority"
             );
             let (mut retained, mut origins) = (Vec::new(), Vec::new());
-            if identity.role == Role::Operator {
-                // This fails at a server that cannot know the operator's commands.
+            // No holder can retain a command, so only those that the server knows stay valid.
+            let signs_commands = identity.role != Role::Node;
+            if signs_commands {
+                // This fails at a server that cannot know the key's commands.
                 let export = client.fetch_bytes("/v1/control/revocations").await?;
                 let cache = RetainedCommands::for_revocations(&directories, identity.public_key);
                 let is_upper_bound =
                     arguments.void_history || identity.public_key == signer.identity().public_key;
-                if is_upper_bound && !arguments.force && !cache.is_stored() {
+                // A cut-off vessel may have to revoke a stolen operator key at once, but has no console.
+                let needs_all_commands = match identity.role {
+                    Role::Console => !arguments.void_history,
+                    _ => is_upper_bound,
+                };
+                if needs_all_commands && !arguments.force && !cache.is_stored() {
                     let status = wait_for_status(client, |status| !status.is_cut_off).await?;
                     ensure!(
                         !status.is_some_and(|status| status.is_cut_off),
-                        "the server is cut off, so this undoes the commands of {} that it lacks, even if an earlier \
+                        "the server is cut off, so this may undo the commands of {} that it lacks, even if an earlier \
                          revocation has retained them. Use a connected server, or pass --force",
                         identity.name
                     );
@@ -279,7 +286,7 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
                         .await?,
                 );
             }
-            if identity.role == Role::Operator && !arguments.void_history {
+            if signs_commands && !arguments.void_history {
                 let cache = RetainedCommands::new(&directories, identity.public_key);
                 retained = cache.merge_positions(retained)?;
                 new_positions.push((cache, retained.clone()));

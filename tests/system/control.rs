@@ -83,3 +83,21 @@ fn a_repeated_void_of_an_operator_keeps_the_revocations_that_its_server_lacks() 
     cluster.start(&member).unwrap();
     assert_eq!(revoke_key("operator", " --void-history"), first);
 }
+
+#[test]
+fn a_console_is_not_revoked_at_a_server_that_may_lack_its_commands() {
+    let fleet = Fleet::start(&[("port", 1, 1)]);
+    let (cluster, console) = (&fleet.cluster, [fleet.find_member("console")]);
+    let arguments = "revoke keys/console/certificate.pem --operator keys/operator";
+    let block = "block source.ip 203.0.113.1 --for 1h --operator keys/operator";
+    expect_success(fleet.build_api_command("console", block).output().unwrap());
+    for (is_wiped, expected_error) in [(false, "is cut off"), (true, "has reached no peer")] {
+        cluster.kill(&cluster.get_local_members()).unwrap();
+        if is_wiped {
+            cluster.wipe(&console).unwrap();
+        }
+        cluster.start(&console).unwrap();
+        let output = fleet.build_api_command("console", arguments).output();
+        expect_failure(output.unwrap(), expected_error);
+    }
+}

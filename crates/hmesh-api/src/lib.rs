@@ -128,6 +128,9 @@ pub enum SubmitError {
     /// No further evidence could be kept for the retention period.
     #[error("the archives of this site have used up their disk_budget_mib")]
     ArchivesFull,
+    /// No peer would accept the events.
+    #[error("the key of this node is revoked; send the events to another node")]
+    KeyRevoked,
 }
 
 /// Which stored verdicts wait for their [`Output::Verdict`].

@@ -9,4 +9,4 @@ A revoked node kept running and logged events. It was enrolled again under its n
 
 A revoked node stores its revocation, but not its site's answers. At the start with the new key it found a revocation that nobody had answered, and retained all that it held.
 
-A node now gives no answer to a stored revocation that names itself.
+A node then gave no answer to a stored revocation that named itself. [V33](V33-revoked-key-new-name.md) replaced that test with one by key.

@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound, get_frame_content_size};
 
 use super::record::{decode_piece, export_record};
-use super::{ControlCommand, Records};
+use super::{ControlCommand, HeldRecord, MAX_URGENT_BYTES, Records, is_replicated};
 use crate::context::Context;
 use crate::encoding::{compute_hash, decode, encode};
 use crate::log::{Coverage, FLEET_SCOPE, LogId, MAX_CONTROL_BYTES, Piece, Position};
@@ -28,6 +28,8 @@ pub struct Bundle {
 pub struct BundleContents {
     logs: Vec<LogId>,
     base: Option<LogId>,
+    /// Whether it has a record that is not urgent, or urgent ones that together are large.
+    pub has_bulk_record: bool,
 }
 
 fn read_base(context: &mut Context, base: Option<LogId>) -> Vec<u8> {
@@ -36,8 +38,9 @@ fn read_base(context: &mut Context, base: Option<LogId>) -> Vec<u8> {
 }
 
 impl BundleContents {
-    /// Selects what is outside `held`. Packs go last, so that the revocation of their signer precedes
-    /// them, and newest first, so that no superseded pack is ever applied.
+    /// Selects what is outside `held`, without the voided records that a peer would refuse. Urgent records
+    /// do not share a bundle with large ones. Revocations go first, so that they precede their keys'
+    /// records. Packs go last and newest first, so that no superseded pack is ever applied.
     pub fn new(context: &Context, records: &Records, held: &Coverage, omits_packs: bool) -> Self {
         let get_pack_time = |log: &LogId| {
             (records.get(log))
@@ -47,29 +50,41 @@ impl BundleContents {
         let (common, mut logs): (Vec<_>, Vec<_>) = (context.logs.held.iter_site(FLEET_SCOPE))
             .map(|(log, _)| log)
             .partition(|&log| held.contains(Position { log, sequence: 0 }));
-        // A standby's gateway fetches the renewals too, which are as large as a pack.
         logs.retain(|log| {
-            let command = records.get(log).map(|record| &record.command);
-            !(omits_packs && matches!(command, Some(ControlCommand::Renew(_))))
+            // A standby's gateway fetches the renewals too, which are as large as a pack.
+            let is_omitted = omits_packs
+                && matches!(
+                    records.get(log).map(|record| &record.command),
+                    Some(ControlCommand::Renew(_) | ControlCommand::PublishRules(_))
+                );
+            !is_omitted && is_replicated(context, records, *log)
         });
-        logs.retain(|&log| {
-            get_pack_time(&log).is_none()
-                || !(omits_packs
-                    || context
-                        .logs
-                        .is_invalid_or_revoked(Position { log, sequence: 0 }))
+        let is_urgent = |log: &LogId| records.get(log).is_some_and(HeldRecord::is_urgent);
+        let is_large = |log: &LogId| records.get(log).is_some_and(HeldRecord::is_large);
+        if logs.iter().any(is_urgent) && logs.iter().any(is_large) {
+            logs.retain(is_urgent);
+        }
+        logs.sort_by_key(|&log| {
+            let record = records.get(&log);
+            (
+                get_pack_time(&log).map(Reverse),
+                !record.is_some_and(|record| record.command.is_revocation()),
+                (context.logs).is_invalid_or_revoked(Position { log, sequence: 0 }),
+                record.map(|record| record.byte_count),
+            )
         });
-        logs.sort_by_key(|log| get_pack_time(log).map(Reverse));
         let base = (common.into_iter())
             .filter(|_| logs.iter().any(|log| get_pack_time(log).is_some()))
             .filter_map(|log| Some((get_pack_time(&log)?, log)))
             .max()
             .map(|(_, log)| log);
-        BundleContents { logs, base }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.logs.is_empty()
+        let held_records = logs.iter().filter_map(|log| records.get(log));
+        let byte_count: usize = held_records.map(|record| record.byte_count).sum();
+        BundleContents {
+            has_bulk_record: byte_count > MAX_URGENT_BYTES || !logs.iter().all(is_urgent),
+            logs,
+            base,
+        }
     }
 
     /// Compresses the first record, and as many more as fit [`MAX_CONTROL_BYTES`].

@@ -138,6 +138,7 @@ fn import_record(trust: &mut Trust, record: &[u8]) -> Result<(LogId, HeldRecord)
         command: entry.command,
         header: Default::default(),
         block: None,
+        byte_count: record.len(),
     };
     Ok((piece.chunk.log, record))
 }

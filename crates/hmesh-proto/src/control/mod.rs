@@ -41,7 +41,7 @@ pub(crate) use self::record::sign_entry;
 pub use self::record::{ControlCommand, ControlError, sign_control};
 pub(crate) use self::record::{ControlEntry, decode_record};
 pub use self::renewal::{Renewal, install_certificate};
-use self::revocation::{iter_valid_records, update_revocations};
+use self::revocation::{admits_voided, iter_valid_records, update_revocations};
 use self::site_clocks::SiteClocks;
 pub use self::status::{ControlStatus, Retirements};
 use self::transfer::Transfers;
@@ -56,6 +56,8 @@ const KNOWN_RULES_STATE: &str = "known-rules";
 const FIRST_START_STATE: &str = "first-start";
 /// A starting node that reaches no peer uses its own pack after this long.
 const FIRST_CONTACT_TIMEOUT_MS: i64 = 4500;
+/// A record of this size crosses a slow satellite link in under a second.
+const MAX_URGENT_BYTES: usize = 8 << 10;
 
 /// A stored control record. A rule pack's files and a block's values stay on the disk.
 struct HeldRecord {
@@ -66,9 +68,29 @@ struct HeldRecord {
     header: PackHeader,
     /// A block or an unblock with its values, once a client has asked for blocks.
     block: Option<Arc<BlockRecord>>,
+    /// The size of its entry.
+    byte_count: usize,
+}
+
+impl HeldRecord {
+    fn is_large(&self) -> bool {
+        self.byte_count > MAX_URGENT_BYTES
+    }
+
+    /// Whether it must not wait for the transfer of a large record.
+    fn is_urgent(&self) -> bool {
+        self.command.is_revocation()
+            || !self.is_large() && !matches!(self.command, ControlCommand::PublishRules(_))
+    }
 }
 
 type Records = BTreeMap<LogId, HeldRecord>;
+
+/// Whether peers exchange `log`. A voided revocation is exchanged, because it may void its own revocation.
+fn is_replicated(context: &Context, records: &Records, log: LogId) -> bool {
+    (records.get(&log)).is_some_and(|record| record.command.is_revocation())
+        || !(context.logs).is_invalid_or_revoked(Position { log, sequence: 0 })
+}
 
 pub struct Control {
     records: Records,
@@ -112,15 +134,19 @@ fn read_entry(context: &mut Context, log: LogId) -> Option<ControlEntry> {
 }
 
 /// Verifies and logs a record. Returns whether it is new.
-fn store_piece(context: &mut Context, piece: &Piece) -> Result<bool, Refusal> {
-    let entry = || piece.entries.iter().next().and_then(ControlEntry::decode);
-    if entry().is_some_and(|entry| blocks::is_obsolete(context, &entry.command, entry.issued_at_ms))
+fn store_piece(context: &mut Context, records: &Records, piece: &Piece) -> Result<bool, Refusal> {
+    let entry = piece.entries.iter().next().and_then(ControlEntry::decode);
+    if (entry.as_ref())
+        .is_some_and(|entry| blocks::is_obsolete(context, &entry.command, entry.issued_at_ms))
     {
         return Ok(false);
     }
+    let revoked_key = entry.and_then(|entry| entry.command.get_revoked_key());
     let change = match context.logs.accept_piece(piece, |_, _| i64::MAX) {
         // Whether a revocation is in force depends on the others, in whichever order they arrive.
-        Err(Refusal::Revoked) if entry().is_some_and(|entry| entry.command.is_revocation()) => {
+        Err(Refusal::Revoked)
+            if revoked_key.is_some_and(|key| admits_voided(context, records, piece, key)) =>
+        {
             context.logs.accept_revoked_record(piece)
         }
         result => result,
@@ -213,7 +239,7 @@ impl Control {
     }
 
     fn append_piece(&mut self, context: &mut Context, piece: &Piece) -> Result<(), ControlError> {
-        match store_piece(context, piece) {
+        match store_piece(context, &self.records, piece) {
             Ok(_) => {}
             Err(Refusal::Malformed) => return Err(ControlError::Malformed),
             Err(_) => return Err(ControlError::Unauthorized),
@@ -244,6 +270,7 @@ impl Control {
         stored
             .iter_logs()
             .for_each(|log| self.handle_control_log(context, log));
+        (self.history_knowledge).load_former_keys(context, &self.records);
         self.new_logs.retain(|log| {
             stored_start_ms.is_none()
                 || self.rule_packs.is_empty()
@@ -263,7 +290,8 @@ impl Control {
             return;
         }
         context.request_reconciliation();
-        let Some((entry, signer)) = read_entry(context, log).zip(context.logs.get_origin(log))
+        let bytes = (context.logs.read_entry(Position { log, sequence: 0 })).unwrap_or_default();
+        let Some((entry, signer)) = ControlEntry::decode(&bytes).zip(context.logs.get_origin(log))
         else {
             return context.count_drop("control_malformed");
         };
@@ -300,6 +328,7 @@ impl Control {
                 command,
                 header,
                 block: None,
+                byte_count: bytes.len(),
             },
         );
         self.new_logs.push(log);
@@ -319,6 +348,7 @@ impl Control {
     fn apply_records(&mut self, context: &mut Context) {
         let new_logs = std::mem::take(&mut self.new_logs);
         self.apply_revocations(context, &new_logs);
+        (self.transfers).push_urgent_records(context, &self.records, &new_logs);
         self.install_own_renewal(context);
         let mut packs: Packs = iter_valid_records(&self.records, &context.logs.trust)
             .filter(|(_, record)| matches!(record.command, ControlCommand::PublishRules(_)))
@@ -403,6 +433,7 @@ impl Control {
         {
             return;
         }
+        self.transfers.retry_skipped_records();
         for record in self.records.values() {
             if let ControlCommand::Revoke {
                 node, public_key, ..
@@ -486,12 +517,8 @@ impl Control {
     }
 
     fn compute_control_hash(&self, context: &Context) -> u64 {
-        compute_hash(&context.logs.select_held(FLEET_SCOPE, |log| {
-            (self.records.get(&log)).is_some_and(|record| record.command.is_revocation())
-                || !context
-                    .logs
-                    .is_invalid_or_revoked(Position { log, sequence: 0 })
-        }))
+        let is_selected = |log| is_replicated(context, &self.records, log);
+        compute_hash(&context.logs.select_held(FLEET_SCOPE, is_selected))
     }
 
     /// Applies the new records, and fetches more from the peers whose hash differs.
@@ -505,6 +532,7 @@ impl Control {
         self.site_clocks.reconcile_bounds(context);
         self.retain_deferred_history(context);
         self.close_rejected_connections(context);
+        rejection::request_own_revocation(context);
         if !self.new_logs.is_empty() {
             self.apply_records(context);
         }

@@ -103,10 +103,16 @@ impl ControlCommand {
     }
 
     pub(crate) fn is_revocation(&self) -> bool {
-        matches!(
-            self,
-            Self::Revoke { .. } | Self::RevokeKeepingHistory { .. }
-        )
+        self.get_revoked_key().is_some()
+    }
+
+    pub(super) fn get_revoked_key(&self) -> Option<PublicKey> {
+        match self {
+            Self::Revoke { public_key, .. } | Self::RevokeKeepingHistory { public_key, .. } => {
+                Some(*public_key)
+            }
+            _ => None,
+        }
     }
 }
 

@@ -9,10 +9,10 @@ use hmesh_api::ConnectionId;
 use hmesh_identity::{Identity, PublicKey};
 
 use super::revocation::{is_known_ashore, is_signed_under, read_revocations};
-use super::{Control, ControlCommand, decode_record};
+use super::{Control, decode_record};
 use crate::context::Context;
 use crate::fleet::directory::{is_shore_node, is_vessel_node};
-use crate::link::is_dialled;
+use crate::link::{LinkKind, is_dialled};
 use crate::site::flood_backup::BackupHolder;
 use crate::wire::Message;
 
@@ -35,17 +35,22 @@ pub struct Rejection {
 /// Returns the key that `record` revokes, and the signer that it names. The signature is not checked.
 fn decode_revocation(context: &mut Context, record: &[u8]) -> Option<(PublicKey, Arc<Identity>)> {
     let (piece, entry) = decode_record(record).ok()?;
-    let (ControlCommand::Revoke { public_key, .. }
-    | ControlCommand::RevokeKeepingHistory { public_key, .. }) = entry.command
-    else {
-        return None;
-    };
+    let public_key = entry.command.get_revoked_key()?;
     let signer = (context.logs.trust).verify_certificate(piece.certificate.as_ref()?)?;
     Some((public_key, signer))
 }
 
 fn send_revocation(context: &mut Context, connection: ConnectionId, record: Vec<u8>) {
     (context.links).send_last(connection, &Message::Revocation(record.into()));
+}
+
+/// Dials a member that refuses this node's pings. It answers with the revocation, which a refusal lacks.
+pub(super) fn request_own_revocation(context: &mut Context) {
+    if !context.logs.trust.is_revoked(&context.identity)
+        && let Some(address) = context.membership.find_refusing_address()
+    {
+        context.links.require_link(address, LinkKind::Site);
+    }
 }
 
 impl Control {

@@ -11,11 +11,11 @@ use hmesh_verdict::trust::Trust;
 
 use super::precedence::{Revocation, collect_retained, select_revocations};
 use super::record::{ControlCommand, export_record, sign_control};
-use super::{HeldRecord, Records};
+use super::{HeldRecord, MAX_URGENT_BYTES, Records};
 use crate::context::Context;
 use crate::encoding::compute_hash;
 use crate::fleet::directory::is_shore_node;
-use crate::log::{Coverage, LogId, Position, Stream};
+use crate::log::{Coverage, LogId, Piece, Position, Stream};
 
 /// This many positions fit the size limit of a node's record.
 const POSITIONS_PER_RECORD: usize = 256;
@@ -23,6 +23,43 @@ const POSITIONS_PER_RECORD: usize = 256;
 const MAX_SYNCHRONIZED_PEERS: usize = 4;
 /// A node that has run this long has compared its records with the valid peers that it can reach.
 const PEER_CONTACT_TIMEOUT_MS: i64 = 10_000;
+/// The voided revocations of one signer may total this much. Each counts as at least [`MAX_URGENT_BYTES`].
+const MAX_VOIDED_BYTES: usize = 16 << 20;
+/// Beyond that total, a revoked operator may revoke each operator who has revoked a key this many times.
+const MAX_COUNTER_REVOCATIONS: usize = 4;
+/// Each key that has used the data directory, with its last issuer. Releases before 0.3.4 did not store it.
+const DISK_KEYS_STATE: &str = "disk-keys";
+
+/// Whether to store `piece`, a revocation of `revoked_key` whose own position is revoked. The limits
+/// bound the space that a stolen key can take, and refuse no revocation that could close a cycle.
+pub fn admits_voided(
+    context: &mut Context,
+    records: &Records,
+    piece: &Piece,
+    revoked_key: PublicKey,
+) -> bool {
+    let trust = &mut context.logs.trust;
+    let Some(signer) = (piece.certificate.as_ref())
+        .and_then(|certificate| trust.verify_certificate(certificate))
+        .filter(|signer| signer.role == Role::Operator)
+    else {
+        return false;
+    };
+    let (mut voided_bytes, mut repeat_count, mut may_close_cycle) = (0, 0, false);
+    for (&log, record) in records {
+        let Some(key) = record.command.get_revoked_key() else {
+            continue;
+        };
+        may_close_cycle |= record.signer.public_key == revoked_key;
+        if record.signer.public_key == signer.public_key
+            && trust.is_revoked_at(&signer, Position { log, sequence: 0 })
+        {
+            voided_bytes += record.byte_count.max(MAX_URGENT_BYTES);
+            repeat_count += usize::from(key == revoked_key);
+        }
+    }
+    voided_bytes < MAX_VOIDED_BYTES || may_close_cycle && repeat_count < MAX_COUNTER_REVOCATIONS
+}
 
 /// Returns up to `limit` signed records, in force, that revoke `identity` or its issuer.
 pub fn read_revocations(
@@ -135,6 +172,8 @@ pub struct HistoryKnowledge {
     /// The peer that sent the newest control records, unless a client did.
     pub last_sender: Option<Arc<Identity>>,
     deferred_answers: Vec<DeferredAnswer>,
+    /// The keys under which earlier identities have written this disk.
+    former_keys: BTreeSet<PublicKey>,
 }
 
 /// What a node that has just started retains of a key, unless its site turns out to have answered.
@@ -146,6 +185,31 @@ struct DeferredAnswer {
 }
 
 impl HistoryKnowledge {
+    /// Reads which other keys have used this disk, and adds the present one.
+    pub fn load_former_keys(&mut self, context: &mut Context, records: &Records) {
+        let identity = context.identity.clone();
+        let mut keys: BTreeMap<PublicKey, Option<PublicKey>> = context.load_state(DISK_KEYS_STATE);
+        if keys.is_empty() {
+            // If this key has written nothing, any revoked key may have used the disk of an earlier release.
+            let mut logs = Vec::from_iter(context.logs.held.iter_logs());
+            logs.retain(|log| log.origin == identity.node);
+            let mut origins = logs
+                .into_iter()
+                .filter_map(|log| context.logs.get_origin(log));
+            if !origins.any(|origin| origin.public_key == identity.public_key) {
+                let commands = records.values().map(|record| &record.command);
+                keys.extend(
+                    commands.filter_map(|command| Some((command.get_revoked_key()?, None))),
+                );
+            }
+        }
+        if keys.insert(identity.public_key, identity.issuer_key) != Some(identity.issuer_key) {
+            context.store_state(DISK_KEYS_STATE, &keys);
+        }
+        keys.remove(&identity.public_key);
+        self.former_keys = BTreeSet::from_iter(keys.values().flatten().chain(keys.keys()).copied());
+    }
+
     pub fn record_synchronized_peers(&mut self, context: &Context) {
         if self.synchronized_peers.len() >= MAX_SYNCHRONIZED_PEERS || !context.membership.is_ready()
         {
@@ -247,15 +311,15 @@ pub fn sign_held_history(
         let ControlCommand::RevokeKeepingHistory { site, .. } = record.command else {
             continue;
         };
-        // The former key of this node has stored its own revocation, and may have signed more since.
-        if history_knowledge.stored_at_start.is_none()
-            && revocation.origins.contains(&context.identity.node)
-        {
-            continue;
-        }
         let is_new = new_logs.contains(&revocation.log);
         let is_first_of_site =
             is_new && context.is_own_site(site) && !has_site_answered(records, key, site);
+        // A former key of this disk may have signed more after the disk or its site learned of the revocation.
+        if history_knowledge.former_keys.contains(&key)
+            && !(is_first_of_site && history_knowledge.stored_at_start.is_some())
+        {
+            continue;
+        }
         let is_first_ashore = is_new
             && is_shore_node(&context.identity)
             && (context.directory.sites.get(&site))

@@ -3,22 +3,25 @@
 //! The records travel as a [`Bundle`] in fragments. A process downloads from one peer of each kind
 //! of link at a time, and resumes an interrupted bundle from any peer that builds the same bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_api::{ConnectionId, MAX_MESSAGE_BYTES};
 
 use super::bundle::{Bundle, BundleContents};
-use super::{Records, store_piece};
+use super::record::export_record;
+use super::{Records, is_replicated, store_piece};
 use crate::context::Context;
 use crate::link::{LinkKind, Urgency, is_dialled};
-use crate::log::FLEET_SCOPE;
+use crate::log::{FLEET_SCOPE, LogId};
 use crate::wire::{BundleId, ControlMessage, Message, Priority};
 
 /// Another peer is asked after this long without a fragment.
 const PROGRESS_TIMEOUT_MS: i64 = 10_000;
 /// The time in which a bundle spreads ashore from the mirror that received it.
 const RETRY_INTERVAL_MS: i64 = 3000;
+/// Bounds the memory, and the size of a request, that one peer's refused records can cause.
+const MAX_SKIPPED_RECORDS: usize = 65_536;
 
 struct Request {
     connection: ConnectionId,
@@ -49,13 +52,16 @@ pub struct Transfers {
     cached: Option<(BundleContents, Arc<Bundle>, i64)>,
     /// When each peer that refused or timed out may be asked again.
     retries_ms: BTreeMap<ConnectionId, i64>,
-    /// The mirror to which this gateway last sent records, and when they were last in flight.
+    /// The mirror to which this gateway last sent a pack or a large record, and when they were last in flight.
     served_mirror: Option<(ConnectionId, i64)>,
     /// A standby has satellite links too. It fetches no pack, but all other records, because the
     /// shore refuses a revoked gateway before that can learn of its revocation.
     is_gateway: bool,
     /// The hash of each mirror when it last had no such record for this standby.
     standby_hashes: BTreeMap<ConnectionId, Option<u64>>,
+    /// The records that each peer has sent without effect. A request lists them as held, so that they
+    /// do not fill every bundle. They are kept by peer, because a peer can forge a record's id.
+    skipped_logs: BTreeMap<ConnectionId, BTreeSet<LogId>>,
 }
 
 fn send_message(context: &mut Context, connection: ConnectionId, message: ControlMessage) {
@@ -88,7 +94,7 @@ impl Transfers {
             ControlMessage::Cancel => drop(self.uploads.remove(&connection)),
             ControlMessage::Busy => self.abandon_request(context, connection),
             ControlMessage::Fragment { id, offset, bytes } => {
-                self.handle_fragment(context, connection, id, offset, &bytes);
+                self.handle_fragment(context, records, connection, id, offset, &bytes);
             }
             ControlMessage::PublicationTimes(..) | ControlMessage::SiteClocks(_) => {}
         }
@@ -101,11 +107,11 @@ impl Transfers {
         connection: ConnectionId,
         resume: Option<(BundleId, usize)>,
     ) {
-        // All mirrors ask for a pack that was published at sea, and one of them is enough.
-        if is_uplink(context, connection) && !selection.is_empty() {
-            if !self.is_gateway
-                || (self.served_mirror).is_some_and(|(served, _)| served != connection)
-            {
+        // All mirrors ask for a large record that was issued at sea, and one of them is enough.
+        if is_uplink(context, connection) && selection.has_bulk_record {
+            let is_other_served = (self.served_mirror)
+                .is_some_and(|(served, _)| served != connection && context.links.is_active(served));
+            if !self.is_gateway || is_other_served {
                 return send_message(context, connection, ControlMessage::Busy);
             }
             self.served_mirror = Some((connection, context.clock_ms));
@@ -148,6 +154,30 @@ impl Transfers {
         has_sent
     }
 
+    /// Sends the urgent ones of `new_logs` ahead of the bundles that are in transfer.
+    pub fn push_urgent_records(
+        &self,
+        context: &mut Context,
+        records: &Records,
+        new_logs: &[LogId],
+    ) {
+        for &connection in self.uploads.keys() {
+            for &log in new_logs {
+                if records.get(&log).is_some_and(|record| record.is_urgent())
+                    && is_replicated(context, records, log)
+                    && let Some(record) = export_record(&mut context.logs, log)
+                {
+                    (context.links).send(connection, Message::Revocation(record.into()));
+                }
+            }
+        }
+    }
+
+    /// Called when a refused record may have become acceptable.
+    pub fn retry_skipped_records(&mut self) {
+        self.skipped_logs.clear();
+    }
+
     fn find_download(&mut self, connection: ConnectionId) -> Option<&mut Download> {
         self.downloads.iter_mut().find(|download| {
             (download.request.as_ref()).is_some_and(|request| request.connection == connection)
@@ -164,6 +194,7 @@ impl Transfers {
     fn handle_fragment(
         &mut self,
         context: &mut Context,
+        records: &Records,
         connection: ConnectionId,
         id: BundleId,
         offset: usize,
@@ -191,17 +222,20 @@ impl Transfers {
         if pieces.is_none() {
             context.count_drop("control_malformed");
         }
-        let mut has_new_record = false;
+        let skipped_logs = self.skipped_logs.entry(connection).or_default();
+        let mut has_progress = false;
         for piece in pieces.iter().flatten() {
-            match store_piece(context, piece) {
-                Ok(is_new) => has_new_record |= is_new,
-                Err(refusal) => context.count_drop(refusal.get_reason()),
+            let result = store_piece(context, records, piece);
+            if let Err(refusal) = result {
+                context.count_drop(refusal.get_reason());
             }
+            has_progress |= result == Ok(true)
+                || skipped_logs.len() < MAX_SKIPPED_RECORDS && skipped_logs.insert(piece.chunk.log);
         }
-        // The peer is asked again until a bundle adds nothing, and then only when its hash changes.
-        if !has_new_record && omits_packs {
+        // The peer is asked again until a bundle has nothing unseen, and then only when its hash changes.
+        if !has_progress && omits_packs {
             self.standby_hashes.insert(connection, peer_hash);
-        } else if !has_new_record {
+        } else if !has_progress {
             let link = context.links.get_mut(connection)?;
             (link.control_hash).take_if(|hash| Some(*hash) == peer_hash);
         }
@@ -215,6 +249,7 @@ impl Transfers {
         let clock_ms = context.clock_ms;
         self.retries_ms.retain(|_, due_ms| *due_ms > clock_ms);
         (self.uploads).retain(|connection, _| context.links.get(*connection).is_some());
+        (self.skipped_logs).retain(|connection, _| context.links.get(*connection).is_some());
         (self.cached).take_if(|(.., used_ms)| clock_ms - *used_ms > RETRY_INTERVAL_MS);
         if let Some((connection, active_ms)) = &mut self.served_mirror
             && context.links.is_active(*connection)
@@ -272,9 +307,12 @@ impl Transfers {
             peer_hash: link.control_hash,
             progress_ms: context.clock_ms,
         });
+        let mut held = context.logs.select_covered(FLEET_SCOPE, |_| true);
+        let skipped_logs = self.skipped_logs.get(&connection).into_iter().flatten();
+        held.extend(skipped_logs.map(|log| (*log, 0..1)));
         let request = ControlMessage::Request {
             omits_packs,
-            held: context.logs.select_covered(FLEET_SCOPE, |_| true),
+            held,
             resume: (download.partial.as_ref()).map(|partial| (partial.id, partial.bytes.len())),
         };
         send_message(context, connection, request);

@@ -259,9 +259,15 @@ impl Fleet {
         );
     }
 
+    /// A host that knows of its revocation logs them all the same, as an intruder with its key would.
     pub fn submit_observations(&mut self, host: HostIndex, observations: &[Observation]) {
         self.apply_input(host, |mesh, now| {
-            mesh.submit_observations(now, observations)
+            let mut result = mesh.submit_observations(now, observations);
+            if result == Err(crate::SubmitError::KeyRevoked) {
+                result = (mesh.origin).handle_submission(&mut mesh.context, observations);
+                mesh.route_signals();
+            }
+            result
         })
         .unwrap();
     }

@@ -98,7 +98,7 @@ impl LogStore {
         positions.select_common(&self.refused_positions)
     }
 
-    /// Adds a control record although its position is revoked, within the limits of a node's records.
+    /// Adds a control record although its position is revoked. The caller limits their size.
     pub fn accept_revoked_record(&mut self, piece: &Piece) -> Result<Appended, Refusal> {
         self.admit_piece(piece, true, |_, _| i64::MAX)
     }
@@ -173,16 +173,11 @@ impl LogStore {
         if !is_new_log {
             return self.extend_chunk(piece, false, get_time);
         }
-        if log.stream == Stream::Control && (origin.role != Role::Operator || is_revoked_record) {
-            let held = self.select_held(log.site, |held| {
-                held.origin == log.origin
-                    && (origin.role != Role::Operator
-                        || self.revoked.get_last_range(held).is_some())
-            });
+        if log.stream == Stream::Control && origin.role != Role::Operator {
+            let held = self.select_held(log.site, |held| held.origin == log.origin);
             let extra_count = match origin.role {
                 Role::Node => ANSWERS_PER_REVOKED_KEY * self.trust.revocations.len(),
-                Role::Console if !is_revoked_record => hmesh_api::MAX_BLOCK_RECORDS,
-                _ => 0,
+                _ => hmesh_api::MAX_BLOCK_RECORDS,
             };
             if held.iter_logs().count() >= MAX_NODE_CONTROL_RECORDS + extra_count
                 || piece

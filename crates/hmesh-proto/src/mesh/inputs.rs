@@ -258,6 +258,9 @@ impl Mesh {
         self.advance_clock(now);
         self.retention.review_submissions(&mut self.context);
         self.check_space()?;
+        if self.context.logs.trust.is_revoked(&self.context.identity) {
+            return Err(SubmitError::KeyRevoked);
+        }
         let result = self
             .origin
             .handle_submission(&mut self.context, observations);

@@ -433,7 +433,6 @@ fn a_revoked_node_learns_it_and_is_not_ready() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked node is ready")]
 fn a_node_that_was_revoked_while_down_learns_it_from_its_own_site() {
     let mut fleet = Fleet::start(&[("port", 3)]);
     let command = super::revocation::build_revocation(fleet.get_identity(2), true);
@@ -444,6 +443,9 @@ fn a_node_that_was_revoked_while_down_learns_it_from_its_own_site() {
     fleet.run_for(20_000);
     let is_ready = fleet.get_mesh(2).get_status().ready;
     assert!(!is_ready, "the revoked node is ready");
+    let events = build_named_events(&build_key(SMALL_RULE, "target"), None, 0..1);
+    let result = fleet.apply_input(2, |mesh, now| mesh.submit_observations(now, &events));
+    assert_eq!(result, Err(crate::SubmitError::KeyRevoked));
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn start_counting_fleet() -> (Fleet, Rc<Cell<usize>>) {
     (fleet, byte_count)
 }
 
-fn publish_large_pack(fleet: &mut Fleet, host: HostIndex, threshold: u32) -> u64 {
+pub(super) fn publish_large_pack(fleet: &mut Fleet, host: HostIndex, threshold: u32) -> u64 {
     let sources = build_large_pack(threshold);
     let version = RuleSet::compile(&sources).unwrap().version();
     (fleet.submit_command(host, ControlCommand::PublishRules(sources))).unwrap();

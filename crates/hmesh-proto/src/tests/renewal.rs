@@ -81,26 +81,49 @@ fn renewed_nodes_stay_members_when_their_former_issuer_is_revoked() {
 
 #[test]
 fn a_new_key_on_the_same_disk_retains_nothing_that_the_former_signed_after_its_revocation() {
-    let mut fleet = Fleet::start(&[("port", 3)]);
-    let (former, key) = (
-        fleet.get_identity(0).clone(),
-        build_key(SMALL_RULE, "target"),
-    );
-    let command = build_revocation(&former, true);
-    fleet.submit_command(fleet.console, command).unwrap();
-    fleet.run_for(REPAIR_MS);
-    fleet.submit_events(0, &key, 0..2);
-    fleet.submit_events(1, &key, 2..3);
-    fleet.run_for(REPAIR_MS);
-    let (name, expires_ms) = (&former.name, former.expires_ms);
-    fleet.hosts[0].credentials = AUTHORITY.issue_credentials(
-        name,
-        "port",
-        former.role,
-        former.uplink,
-        [7; 32],
-        expires_ms,
-    );
-    fleet.restart_host(0);
-    fleet.expect_no_alert(&key, REPAIR_MS);
+    for (has_new_name, has_revocation, has_stored_keys) in [
+        (false, true, true),
+        (true, true, true),
+        (true, true, false),
+        (true, false, true),
+    ] {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        let (former, key) = (
+            fleet.get_identity(0).clone(),
+            build_key(SMALL_RULE, "target"),
+        );
+        fleet
+            .network
+            .isolated
+            .extend((!has_revocation).then_some(0));
+        let command = build_revocation(&former, true);
+        fleet.submit_command(fleet.console, command).unwrap();
+        fleet.run_for(REPAIR_MS);
+        fleet.log_unthinned_events(0, (&key, None), 0..2);
+        fleet.submit_events(1, &key, 2..3);
+        fleet.apply_input(0, |mesh, _| {
+            if !has_stored_keys {
+                mesh.context.store_state("disk-keys", &Vec::<u8>::new());
+            }
+            mesh.context.schedule_sync(0);
+        });
+        fleet.run_for(REPAIR_MS);
+        fleet.hosts[0].credentials = AUTHORITY.issue_credentials(
+            if has_new_name {
+                "renamed"
+            } else {
+                &former.name
+            },
+            "port",
+            former.role,
+            former.uplink,
+            [7; 32],
+            former.expires_ms,
+        );
+        fleet.network.isolated.clear();
+        fleet.restart_host(0);
+        fleet.expect_no_alert(&key, REPAIR_MS);
+        fleet.submit_events(0, &key, 3..5);
+        fleet.expect_alert(&key, REPAIR_MS);
+    }
 }

@@ -1,6 +1,7 @@
 //! Messages between two connected processes. Each is its flow-controlled channel, if any, and a
 //! postcard value. Within a wire version, variants may be appended to an enum, and fields to the end
-//! of a message: an earlier release skips them.
+//! of a message: an earlier release skips them. [`Message::decode_shorter_form`] must then supply the
+//! field for the messages of the earlier release.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -455,6 +456,7 @@ pub enum Message {
     /// Toward the root, the report of a subtree. Otherwise that of the whole site.
     Health(SiteId, Box<Health>),
     /// The signed record that revokes the receiver's key, before a close. In answer, one that revokes its signer.
+    /// During the transfer of a bundle, any urgent control record.
     Revocation(ByteBuf),
     /// Sent as a datagram, and then as a copy on the live stream.
     Urgent {
@@ -526,8 +528,32 @@ impl Message {
             Ok((message, surplus)) => Some((message, !surplus.is_empty())),
             // This is how postcard reports an unknown variant.
             Err(postcard::Error::SerdeDeCustom) => Some((Message::Unknown(priority), false)),
+            Err(postcard::Error::DeserializeUnexpectedEnd) => {
+                Self::decode_shorter_form(body).map(|message| (message, false))
+            }
             Err(_) => None,
         }
+    }
+
+    /// Decodes a message of release 0.2.3 to which a field has since been appended.
+    fn decode_shorter_form(body: &[u8]) -> Option<Message> {
+        let mut message = postcard::from_bytes(&[body, &[0]].concat()).ok()?;
+        match &mut message {
+            // The appended flag is false.
+            Message::Servers(_) => {}
+            Message::LookupAnswer(_, Some(answer))
+                if matches!(
+                    **answer,
+                    LookupAnswer::TopKeys { .. } | LookupAnswer::Score(_)
+                ) => {}
+            Message::Sync(
+                _,
+                SyncMessage::EvidenceFollows(_, newest_ms)
+                | SyncMessage::RefillFollows(_, newest_ms),
+            ) => *newest_ms = i64::MAX,
+            _ => return None,
+        }
+        Some(message)
     }
 
     #[cfg(any(test, feature = "fuzzing"))]

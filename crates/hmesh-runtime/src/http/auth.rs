@@ -12,14 +12,14 @@ use anyhow::{Context, ensure};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmesh_alerts::{ApiError, UserName};
 use parking_lot::RwLock;
 use serde_json::{Value, json};
 
-use super::audited_requests::{PendingRecord, describe_request};
+use super::audited_requests::{PendingRecord, check_target, describe_request};
 use super::blocks::{COMMANDS_PATH, FIREWALL_PATHS};
 use super::discard::discard_request;
 use crate::audit::AuditTrail;
@@ -344,7 +344,10 @@ pub async fn authorize_request(
     let (audit, address) = (&authorization.audit, authorization.address);
     let record = (request.extensions().get())
         .and_then(|UserName(user)| PendingRecord::begin(audit, &request, address, user));
-    let response = next.run(request).await;
+    let response = match check_target(&request) {
+        Ok(()) => next.run(request).await,
+        Err(error) => error.into_response(),
+    };
     if let Some(record) = record {
         record.finish(response.status());
     }

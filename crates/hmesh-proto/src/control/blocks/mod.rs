@@ -273,6 +273,7 @@ impl Control {
             let is_kept = !is_obsolete(context, &record.command, record.issued_at_ms);
             if !is_kept {
                 context.logs.remove_log(*log);
+                self.transfers.retry_skipped_records();
             }
             is_kept
         });

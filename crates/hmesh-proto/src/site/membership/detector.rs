@@ -228,6 +228,13 @@ impl Membership {
         !refusing.is_empty()
     }
 
+    /// Returns the address of a member that says so.
+    pub fn find_refusing_address(&self) -> Option<std::net::SocketAddr> {
+        let refusing = self.select_unsettled(|_, member| self.is_refusing(member));
+        let members = refusing.iter().map(|node| &self.members[node]);
+        members.max_by_key(|member| member.refused_ms)?.address
+    }
+
     /// Whether `node` answers or refuses probes, or may yet refute a suspicion. A failed link makes a member suspect
     /// at once, and while this node sees overload, a suspicion may mean only that.
     pub fn is_reachable(&self, node: NodeId) -> bool {
