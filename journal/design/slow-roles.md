@@ -85,3 +85,24 @@ Release 0.3.2 limited the probe to vessels of over five nodes, only because that
 slow roots, 2,711 to 4,437 ms when the mirror fails, and 2,403 to 3,631 ms when the gateway fails. Only the first is a gain.
 
 Every vessel now has the probe. Both tests pass with it, but the storm's slowest alert still takes 4.3 to 4.9 s ([N110](../bugs/detection/N110-marginal-failover-latency.md)).
+
+## Causes that move with the role
+
+In the dense fleet without a fault, 166 nodes declared themselves slow and 5 sites congested ([V18](../bugs/detection/V18-roles-move-under-their-own-load.md)). A holder is late because of its own work, and the leaves that it asks have none.
+
+| option | result |
+| --- | --- |
+| compare with the other holders | not built: a gateway has no equal, and four slow roots of five must all lose their roles |
+| time an idle thread | not built: it shows stops, but the scheduler wakes it promptly on a host whose other programs starve the busy thread |
+| excuse all time in which the thread was runnable | not built, for the same host |
+| move once, and move back if the successor is slow too | not built: the two moves are the cost to avoid |
+| **project the work onto the witness's host** | the thread's running and waiting time during each delay come from the scheduler. Each answer to a probe carries the factor by which its host prolongs work. A witness counts only if the same work would fill under half of the delay there |
+
+So a stopped process is demoted on any host, a starved one only if its peers' hosts are idle, and a busy one never. A processor that is merely slower than its peers' now counts as busy.
+
+A site asks each peer whose echoes are late for its `LinkState`. What went wrong on the way, in the simulator:
+
+- **"No late echo at present" was no witness.** On four links of 128 kbit/s the queues come and go, and all three seeds still had 4 declarations. A witness now needs 5 s in which its echoes waited under 200 ms.
+- **A witness whose links had failed measured nothing,** and so was prompt. A failed or new link now has no spare capacity.
+- **Two busy holders made a third look slow,** because its round trips to both were late. A busy node now reports a lag, and its answers are not timed.
+- **Equal links with uneven duties still move.** At 128 kbit/s, in two of three seeds the sites with the most mirrors were full while another pair had room, and declared congestion. Only the links' capacities would tell that from thin links, and nothing measures them. At most half of the sites are excused.

@@ -30,6 +30,15 @@ pub struct Now {
     pub unix_ms: i64,
 }
 
+/// The scheduler's totals for the thread that runs the mesh.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProcessorTime {
+    /// The time on a processor.
+    pub running_us: i64,
+    /// The time in which the thread was runnable, but had no processor.
+    pub waiting_us: i64,
+}
+
 /// Identifies a connection. The mesh allocates even values, the transport odd ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

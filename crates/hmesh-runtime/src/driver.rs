@@ -26,6 +26,7 @@ use tokio::time::Instant;
 
 use crate::http::answer_member;
 use crate::line_store::LineStore;
+use crate::processor_time::ProcessorTimer;
 
 /// Transport events that are handled before outputs and timers get a turn.
 const MAX_EVENTS_PER_TURN: usize = 256;
@@ -59,6 +60,18 @@ struct DriverState {
     mesh: Mesh,
     submissions: HashMap<SubmissionId, oneshot::Sender<Result<(), SubmitError>>>,
     lookups: HashMap<RequestId, oneshot::Sender<Box<LookupAnswer>>>,
+    processor_timer: ProcessorTimer,
+}
+
+impl DriverState {
+    /// Returns the time of the next input, and tells the mesh how the thread has spent the time until then.
+    fn start_input(&mut self, clock: Clock) -> Now {
+        let now = clock.get_now();
+        if let Some(time) = self.processor_timer.read_if_due(now.monotonic_ms) {
+            self.mesh.record_processor_time(now, time);
+        }
+        now
+    }
 }
 
 struct SharedDriver {
@@ -96,7 +109,7 @@ pub fn get_unix_ms() -> i64 {
     jiff::Timestamp::now().as_millisecond()
 }
 
-fn get_thread_cpu_time() -> Duration {
+pub(crate) fn get_thread_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
@@ -125,6 +138,7 @@ impl MeshHandle {
             mesh,
             submissions: HashMap::new(),
             lookups: HashMap::new(),
+            processor_timer: ProcessorTimer::start(),
         };
         Self(Arc::new(SharedDriver {
             state: Mutex::new(state),
@@ -148,7 +162,10 @@ impl MeshHandle {
 
     fn apply_input<T>(&self, input: impl FnOnce(&mut DriverState, Now) -> T) -> T {
         // The clock is read under the lock, so that the mesh never sees it go backwards.
-        let result = input(&mut self.0.state.lock(), self.0.clock.get_now());
+        let mut state = self.0.state.lock();
+        let now = state.start_input(self.0.clock);
+        let result = input(&mut state, now);
+        drop(state);
         self.0.has_outputs.notify_one();
         result
     }
@@ -434,7 +451,7 @@ impl Driver {
         first_event: Option<TransportEvent>,
         mut first_message: Option<DriverMessage>,
     ) -> Option<i64> {
-        let (now, turn_start) = (self.handle.0.clock.get_now(), Instant::now());
+        let (now, turn_start) = (state.start_input(self.handle.0.clock), Instant::now());
         let mesh = &mut state.mesh;
         // Reading this clock is a system call.
         let cpu_start = mesh.has_bulk_work().then(get_thread_cpu_time);

@@ -16,6 +16,7 @@ pub mod listener;
 pub mod metrics;
 mod problem_metrics;
 mod process;
+mod processor_time;
 pub mod reload;
 mod resolver;
 mod response_logs;

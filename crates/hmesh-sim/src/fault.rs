@@ -80,7 +80,8 @@ pub enum HostFault {
     FailingSync,
     /// Syncs take up to 3 s.
     SlowDisk,
-    /// Messages take time to handle, during which all other inputs wait. The host still counts as healthy.
+    /// Other programs take most of the processor, so messages take time to handle, during which all other inputs wait.
+    /// The host still counts as healthy.
     SlowProcessor {
         /// The speed. An entry has about 12 bytes.
         bytes_per_ms: usize,

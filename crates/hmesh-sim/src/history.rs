@@ -142,6 +142,8 @@ pub struct History {
     pub final_identities: BTreeMap<HostIndex, (hmesh_identity::Identity, bool)>,
     /// For each healthy host, if the packs have `respond`.
     pub final_responses: BTreeMap<HostIndex, FinalResponses>,
+    /// The sum of each counter over the processes that run at the end.
+    pub final_counters: BTreeMap<&'static str, u64>,
     pub revocations: Vec<RevokedHost>,
     /// When each retired node was switched off.
     pub retirements: BTreeMap<HostIndex, i64>,

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use hmesh_correlate::RuleSet;
 use hmesh_identity::Credentials;
-use hmesh_proto::{Coverage, Mesh, MeshConfig, Now, SubmissionId, SyncToken};
+use hmesh_proto::{Coverage, Mesh, MeshConfig, Now, ProcessorTime, SubmissionId, SyncToken};
 use hmesh_store::file_system::Snapshot;
 use hmesh_store::{MemoryFileSystem, Store, StoreOptions};
 
@@ -52,6 +52,8 @@ pub struct Process {
     /// Inputs that wait for a slow processor, and the end of its current work.
     pub queued_inputs: VecDeque<Input>,
     pub busy_until_ms: i64,
+    /// The time that its inputs have taken.
+    pub processor_time: ProcessorTime,
     /// The times of the current timer, sync and commit events. Others are obsolete.
     pub timer_ms: Option<i64>,
     pub sync_completion_ms: Option<i64>,
@@ -95,7 +97,13 @@ impl Host {
     }
 
     /// Returns the input to handle now that `input` has arrived. A slow processor handles one at a time.
-    pub fn take_due_input(&mut self, input: Input, now_ms: i64) -> Option<Input> {
+    /// `normal_bytes_per_ms` is [`crate::Scenario::processor_bytes_per_ms`].
+    pub fn take_due_input(
+        &mut self,
+        input: Input,
+        now_ms: i64,
+        normal_bytes_per_ms: Option<usize>,
+    ) -> Option<Input> {
         let bytes_per_ms = self.faults.values().find_map(|fault| match fault {
             HostFault::SlowProcessor { bytes_per_ms } => Some(*bytes_per_ms),
             _ => None,
@@ -119,10 +127,19 @@ impl Host {
             return None;
         }
         let input = process.queued_inputs.pop_front().unwrap_or(Input::Timeout);
-        if let (Input::Transport(TransportEvent::Message(_, payload)), Some(bytes_per_ms)) =
-            (&input, bytes_per_ms)
-        {
-            process.busy_until_ms = now_ms + (payload.len() / bytes_per_ms) as i64;
+        let now = Now {
+            monotonic_ms: now_ms - process.started_ms,
+            ..Now::default()
+        };
+        (process.mesh).record_processor_time(now, process.processor_time);
+        if let Input::Transport(TransportEvent::Message(_, payload)) = &input {
+            let compute_ms =
+                |speed: Option<usize>| speed.map_or(0, |speed| (payload.len() / speed) as i64);
+            let running_ms = compute_ms(normal_bytes_per_ms);
+            let elapsed_ms = compute_ms(bytes_per_ms).max(running_ms);
+            process.processor_time.running_us += 1000 * running_ms;
+            process.processor_time.waiting_us += 1000 * (elapsed_ms - running_ms);
+            process.busy_until_ms = now_ms + elapsed_ms;
         }
         Some(input)
     }
@@ -230,6 +247,7 @@ impl Host {
             deferred_inputs: vec![Input::Timeout],
             queued_inputs: VecDeque::new(),
             busy_until_ms: 0,
+            processor_time: ProcessorTime::default(),
             timer_ms: None,
             sync_completion_ms: None,
             commit_ms: None,

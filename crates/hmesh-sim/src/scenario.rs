@@ -59,6 +59,8 @@ pub struct Scenario {
     pub has_responses: bool,
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
+    /// The bytes of messages that every host's processor handles in a millisecond. By default work takes no time.
+    pub processor_bytes_per_ms: Option<usize>,
     /// The optional parts that a generator has added.
     pub features: Vec<Feature>,
     /// The actions with their virtual times, in any order.
@@ -77,6 +79,7 @@ impl Scenario {
             has_followers: false,
             has_responses: false,
             queries_scores: true,
+            processor_bytes_per_ms: None,
             features: Vec::new(),
             actions: Vec::new(),
         }

@@ -143,6 +143,10 @@ impl<'a> World<'a> {
 
     pub fn run(mut self) -> History {
         self.record_period(i64::MIN);
+        if self.scenario.processor_bytes_per_ms.is_some() {
+            let periods = (0..self.hosts.len()).map(|host| (usize::MAX, host, 0..i64::MAX));
+            self.history.slow_periods.extend(periods);
+        }
         let end_ms = self.scenario.compute_deadline_ms();
         self.run_until(end_ms);
         let alert_count = self.history.alerts.len();
@@ -166,6 +170,12 @@ impl<'a> World<'a> {
             })
             .collect();
         self.record_final_responses();
+        for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
+            for counter in process.mesh.get_metrics().counters {
+                *self.history.final_counters.entry(counter.name).or_default() +=
+                    counter.value as u64;
+            }
+        }
         // A leaf answers from a holder's store.
         let has_own_store =
             |host: &Host| (host.process.iter()).all(|process| process.mesh.lists_verdicts());
@@ -365,7 +375,11 @@ impl<'a> World<'a> {
         let is_stuttering =
             self.hosts[index].has_fault(|fault| matches!(fault, HostFault::Stutter { .. }));
         let _span = self.enter_span(index);
-        let Some(input) = self.hosts[index].take_due_input(input, self.now_ms) else {
+        let Some(input) = self.hosts[index].take_due_input(
+            input,
+            self.now_ms,
+            self.scenario.processor_bytes_per_ms,
+        ) else {
             let process = self.hosts[index].process.as_mut().expect("it is busy");
             let timer_ms = process.busy_until_ms;
             if process.timer_ms.replace(timer_ms) != Some(timer_ms) {
@@ -563,8 +577,9 @@ impl<'a> World<'a> {
                 true => mesh.poll_timeout().saturating_add(process.started_ms),
                 false => process.busy_until_ms,
             };
-        // Between two stops, a process handles all that has queued.
-        let is_draining = is_stuttering && !process.queued_inputs.is_empty();
+        // Between two stops, a process handles all that has queued. So does one whose work is charged.
+        let is_draining = (is_stuttering || self.scenario.processor_bytes_per_ms.is_some())
+            && !process.queued_inputs.is_empty();
         let timer_ms = timeout_ms.max(self.now_ms + i64::from(!is_draining));
         if process.timer_ms.replace(timer_ms) != Some(timer_ms) {
             self.scheduler

@@ -1,7 +1,8 @@
 //! A shore site whose link delays live data hosts no ring partitions and no mirrors (journal/design/slow-roles.md).
 //!
-//! The site's first delegates time echoes on the live streams of their links. A site that is slow toward
-//! most of the others has the slow link, and says so. It still serves its own evidence.
+//! The site's first delegates time echoes on the live streams of their links. A site has the slow link
+//! if it is not busy, and is slow toward most of the others while those are prompt toward each other. Any other
+//! delay would move with the duties. Such a site says so, and still serves its own evidence.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,10 @@ const ECHO_INTERVAL_MS: i64 = 500;
 const SLOW_ROUND_TRIP_MS: i64 = 600;
 /// A lost packet delays one echo. An open echo counts once for each slow round trip that it has lasted.
 const SLOW_ECHO_COUNT: i64 = 2;
+/// A link has spare capacity while its echoes take at most this much longer than its handshake.
+const MAX_QUEUE_DELAY_MS: i64 = 200;
+/// A full link's queue comes and goes, so the link must have had spare capacity for this long.
+const SPARE_CAPACITY_MS: i64 = 5000;
 /// A few congested sites are no majority of this many.
 const MAX_MEASURED_SITES: usize = 7;
 /// Without its duties the link looks healthy, so only time ends the state. Each return moves partitions.
@@ -34,6 +39,56 @@ struct EchoState {
     is_open: bool,
     /// The latest answers that were all slow.
     slow_count: i64,
+    /// The peer's site, unless it is a console.
+    site: Option<SiteId>,
+    delay: Option<Delay>,
+    /// The latest time at which an echo had waited longer than [`MAX_QUEUE_DELAY_MS`] allows, or else the
+    /// start of the measurement.
+    queued_ms: i64,
+}
+
+impl EchoState {
+    /// Checks the time that the last echo has taken so far.
+    fn record_queue_delay(&mut self, context: &Context, connection: ConnectionId) {
+        let handshake_ms = (context.links.get(connection)).map_or(0, |link| link.handshake_ms);
+        let limit_ms = (handshake_ms + MAX_QUEUE_DELAY_MS).min(SLOW_ROUND_TRIP_MS);
+        if context.clock_ms - self.sent_ms > limit_ms + context.links.slack_ms {
+            self.queued_ms = context.clock_ms;
+        }
+    }
+}
+
+/// A period in which the echoes of one link are late.
+struct Delay {
+    start_ms: i64,
+    /// When to ask for the peer's state again. `None` while a request is open.
+    request_due_ms: Option<i64>,
+    is_peer_prompt: bool,
+}
+
+impl Delay {
+    fn new(start_ms: i64) -> Self {
+        Delay {
+            start_ms,
+            request_due_ms: Some(start_ms),
+            is_peer_prompt: false,
+        }
+    }
+
+    fn request_link_state(&mut self, context: &mut Context, connection: ConnectionId) {
+        if (self.request_due_ms)
+            .take_if(|due_ms| *due_ms <= context.clock_ms)
+            .is_some()
+        {
+            let request = Message::Congestion(CongestionMessage::RequestLinkState);
+            context.links.send(connection, request);
+        }
+    }
+
+    fn is_caused_by_own_link(&self, context: &Context) -> bool {
+        let own_use = (context.membership.processor).measure_use(context.clock_ms - self.start_ms);
+        self.is_peer_prompt && !own_use.is_busy()
+    }
 }
 
 #[derive(Default)]
@@ -50,8 +105,7 @@ fn get_slow_round_trip_ms(context: &Context) -> i64 {
     SLOW_ROUND_TRIP_MS + context.links.slack_ms
 }
 
-/// Returns the links to measure, each with the site of its peer. A console stands in for a second site.
-fn select_measured_links(context: &Context) -> Vec<(ConnectionId, Option<SiteId>)> {
+fn select_measured_sites(context: &Context) -> Vec<SiteId> {
     if !is_delegate(context) || get_role_index(context) >= REPLICA_COUNT {
         return Vec::new();
     }
@@ -59,6 +113,15 @@ fn select_measured_links(context: &Context) -> Vec<(ConnectionId, Option<SiteId>
     sites.retain(|site| *site != context.identity.site);
     sites.sort_by_key(|site| compute_rank_key(context.identity.node.0, site.0.into()));
     sites.truncate(MAX_MEASURED_SITES);
+    sites
+}
+
+/// Returns the links to measure, each with the site of its peer. A console stands in for a second site.
+fn select_measured_links(context: &Context) -> Vec<(ConnectionId, Option<SiteId>)> {
+    let sites = select_measured_sites(context);
+    if sites.is_empty() {
+        return Vec::new();
+    }
     let links = (context.links).find_links(|link, _| link.kind == LinkKind::Shore);
     let select_link = |connection: ConnectionId| {
         let peer = context.links.get_peer(connection)?;
@@ -100,7 +163,21 @@ impl Congestion {
                 {
                     let limit_ms = get_slow_round_trip_ms(context) + i64::from(slack_ms);
                     let is_slow = context.clock_ms - state.sent_ms > limit_ms;
+                    state.record_queue_delay(context, connection);
                     state.slow_count = i64::from(is_slow) * (state.slow_count + 1);
+                }
+            }
+            CongestionMessage::RequestLinkState => {
+                let asker = context.links.get_peer(connection).map(|peer| peer.site);
+                let is_prompt = self.is_prompt(context, asker);
+                let reply = CongestionMessage::LinkState { is_prompt };
+                context.links.send(connection, Message::Congestion(reply));
+            }
+            CongestionMessage::LinkState { is_prompt } => {
+                let state = self.echoes.get_mut(&connection);
+                if let Some(delay) = state.and_then(|state| state.delay.as_mut()) {
+                    delay.is_peer_prompt = is_prompt;
+                    delay.request_due_ms = Some(context.clock_ms + ECHO_INTERVAL_MS);
                 }
             }
             CongestionMessage::Sites(mut sites) => {
@@ -116,19 +193,55 @@ impl Congestion {
         }
     }
 
-    /// Sends the due echo requests. Returns whether most of the measured sites, and at least two, are slow.
+    /// Whether this process is in a state to take over the duties of `asker`.
+    fn is_prompt(&self, context: &Context, asker: Option<SiteId>) -> bool {
+        // A failed link has no spare capacity either.
+        let sites = select_measured_sites(context).into_iter();
+        let mut have_capacity = BTreeMap::from_iter(sites.map(|site| (Some(site), false)));
+        for state in self.echoes.values() {
+            *have_capacity.entry(state.site).or_default() |=
+                context.clock_ms - state.queued_ms >= SPARE_CAPACITY_MS;
+        }
+        have_capacity.remove(&asker);
+        let spare_count = have_capacity
+            .values()
+            .filter(|has_capacity| **has_capacity)
+            .count();
+        let recent_use =
+            (context.membership.processor).measure_use(SLOW_ECHO_COUNT * SLOW_ROUND_TRIP_MS);
+        2 * spare_count >= have_capacity.len()
+            && !recent_use.is_busy()
+            && !context.membership.view.is_congested
+    }
+
+    /// Sends the due requests. Returns whether this site's own link delays the echoes of most of the measured
+    /// sites, and of at least two.
     fn measure_links(&mut self, context: &mut Context) -> bool {
         let (clock_ms, limit_ms) = (context.clock_ms, get_slow_round_trip_ms(context));
         let mut former = std::mem::take(&mut self.echoes);
         let mut are_sites_slow = BTreeMap::<_, bool>::new();
         for (connection, site) in select_measured_links(context) {
-            let mut state = former.remove(&connection).unwrap_or_default();
+            let mut state = former.remove(&connection).unwrap_or(EchoState {
+                site,
+                queued_ms: clock_ms,
+                ..EchoState::default()
+            });
+            if state.is_open {
+                state.record_queue_delay(context, connection);
+            }
             // A link that delivers nothing else has failed, which is no congestion.
             let overdue_count = (context.links.get(connection))
                 .filter(|_| state.is_open)
                 .map_or(0, |link| (link.last_received_ms - state.sent_ms) / limit_ms);
-            *are_sites_slow.entry(site).or_default() |=
-                state.slow_count + overdue_count >= SLOW_ECHO_COUNT;
+            let late_count = state.slow_count + overdue_count;
+            let is_slow = are_sites_slow.entry(site).or_default();
+            if late_count > 0 {
+                let delay = state.delay.get_or_insert(Delay::new(state.sent_ms));
+                delay.request_link_state(context, connection);
+                *is_slow |= late_count >= SLOW_ECHO_COUNT && delay.is_caused_by_own_link(context);
+            } else {
+                state.delay = None;
+            }
             if !state.is_open && clock_ms - state.sent_ms >= ECHO_INTERVAL_MS {
                 (state.sent_ms, state.is_open) = (clock_ms, true);
                 let request = Message::Congestion(CongestionMessage::RequestEcho);

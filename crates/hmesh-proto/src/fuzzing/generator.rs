@@ -229,8 +229,12 @@ impl<'a> Generator<'a> {
                 Message::ReachedSites(self.generate_list(Self::generate_site))
             }
             3 if self.generate_value() => {
-                Message::Congestion(match self.generate_value::<u8>() % 3 {
+                Message::Congestion(match self.generate_value::<u8>() % 5 {
                     0 => crate::wire::CongestionMessage::RequestEcho,
+                    3 => crate::wire::CongestionMessage::RequestLinkState,
+                    4 => crate::wire::CongestionMessage::LinkState {
+                        is_prompt: self.generate_value(),
+                    },
                     1 => crate::wire::CongestionMessage::Echo {
                         slack_ms: self.generate_value(),
                     },

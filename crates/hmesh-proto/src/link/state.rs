@@ -161,7 +161,7 @@ pub struct Link {
     pub(super) heartbeat_ms: i64,
     pub(super) received_data_ms: i64,
     pub(super) unacknowledged_bytes: u64,
-    pub(super) handshake_ms: i64,
+    pub handshake_ms: i64,
     pub(super) peer_slack_ms: i64,
     /// The factor of its timeouts, which the vessel's end measures.
     pub time_scale: i64,

@@ -13,7 +13,7 @@ mod signals;
 
 use std::sync::Arc;
 
-use hmesh_api::{Health, NetworkCommand, Now, Output, Scope};
+use hmesh_api::{Health, NetworkCommand, Now, Output, ProcessorTime, Scope};
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Credentials, Identity, Role};
 use rand::SeedableRng;
@@ -286,6 +286,12 @@ impl Mesh {
             .advance_clock(now, self.reconciled_ms + RECONCILE_DEADLINE_MS);
         self.bulk.observe_time(self.context.clock_ms);
         self.has_new_input = true;
+    }
+
+    /// Reports the thread's totals, before an input at `now`. Without a report every 100 ms, a delay
+    /// that this node's own work has caused can pass for a slow host.
+    pub fn record_processor_time(&mut self, now: Now, time: ProcessorTime) {
+        (self.context.membership.processor).record_reading(now.monotonic_ms, time);
     }
 
     /// Reports the bytes that this process has sent to other sites and received from them since its start,

@@ -437,6 +437,7 @@ impl Mesh {
             ("grafts", "Repairs of the broadcast through a lazy peer", counts.grafts),
             ("link_failures", "Connections and dials that failed", counts.link_failures),
             ("suspicions", "Members that this node found silent", self.context.membership.suspicion_count),
+            ("demotions", "Times that this node has declared itself slow, or its site congested", self.context.membership.demotion_count),
             ("stalls", "Times that this process was not scheduled in time", counts.stalls),
             ("storage_deleted_entries", "Log entries deleted because they expired or were left to the archives", counts.deleted_entries),
             ("storage_corrupt_records", "Damaged records found on this disk", storage.corrupt_record_count),

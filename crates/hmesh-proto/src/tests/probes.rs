@@ -53,7 +53,7 @@ fn replayed_and_forged_probes_keep_no_dead_node_alive() {
             } = Probe::decode(&datagram).unwrap().0.kind
             {
                 let kind = ProbeKind::Ack {
-                    lag_ms: 0,
+                    host: Default::default(),
                     instance: 0,
                     observed: get_address(0),
                     sent_ms,

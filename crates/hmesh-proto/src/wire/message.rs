@@ -354,6 +354,12 @@ pub enum CongestionMessage {
     },
     /// The sender's site if it is congested. To a vessel, all sites that it should avoid.
     Sites(Vec<SiteId>),
+    /// Asks for a `LinkState`, because an echo is late. Releases before 0.3.4 skip it.
+    RequestLinkState,
+    LinkState {
+        /// Whether the sender is not busy, and its links to most sites other than the receiver's have spare capacity.
+        is_prompt: bool,
+    },
 }
 
 /// The partition and the id of an episode.

@@ -63,6 +63,8 @@ pub struct Report {
     pub latencies: Vec<LatencySample>,
     /// The hosts that had a slow processor, or stuttered.
     pub slow_hosts: Vec<HostIndex>,
+    /// The sum of each counter of `/metrics` over the processes that run at the end.
+    pub counters: BTreeMap<&'static str, u64>,
     /// The virtual duration.
     pub duration_ms: i64,
     /// A hash of every message and its arrival time.
@@ -293,6 +295,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         finding_count: history.console_findings.len(),
         episode_count: run.console_episodes.len(),
         latencies: run.latencies,
+        counters: history.final_counters.clone(),
         slow_hosts: history
             .slow_periods
             .iter()

@@ -130,3 +130,41 @@ fn a_congested_shore_site_delays_no_alert_that_does_not_involve_it() {
         scenario
     });
 }
+
+/// Asserts that no node or site gives up a role in three seeds. Alerts may be late.
+#[track_caller]
+fn assert_roles_stay(build_scenario: impl Fn(u64) -> Scenario + Sync) {
+    (0..3).into_par_iter().for_each(|seed| {
+        let report = run_scenario(&build_scenario(seed));
+        let mut violations = report.violations.iter();
+        assert_eq!(violations.find(|violation| violation.promise != "P2"), None);
+        assert_eq!(report.counters["demotions"], 0, "seed {seed}");
+    });
+}
+
+#[test]
+fn holders_that_their_own_work_delays_keep_their_roles() {
+    assert_roles_stay(|seed| {
+        let mut scenario = Scenario::new(seed, Topology::new(&[12; 3], &[]));
+        scenario.queries_scores = false;
+        scenario.processor_bytes_per_ms = Some(50);
+        add_attacks(&mut scenario, &[0..12, 12..36]);
+        add_load(&mut scenario, 0..36, 20);
+        scenario
+    });
+}
+
+#[test]
+fn sites_whose_links_are_all_congested_keep_their_duties() {
+    assert_roles_stay(|seed| {
+        let mut scenario = Scenario::new(seed, Topology::new(&[2; 4], &[]));
+        scenario.queries_scores = false;
+        add_attacks(&mut scenario, &[0..4, 4..8]);
+        add_load(&mut scenario, 0..8, 250);
+        for site in 0..4 {
+            let fault = Fault::ThinLink { site, kbit_s: 64 };
+            scenario.add_fault(FAULT_MS.start, FAULT_MS.end - FAULT_MS.start, fault);
+        }
+        scenario
+    });
+}

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::member::{Check, EXPECTED_ACCUSERS, Knowledge, Liveness, Member};
-use super::probe::{MemberStatus, ProbeKind};
+use super::probe::{HostReport, MemberStatus, ProbeKind};
 use super::{FANOUT, Membership};
 use crate::placement::compute_role_key;
 use crate::timing::PROBE_INTERVAL_MS;
@@ -60,7 +60,7 @@ impl Membership {
         node: NodeId,
         address: SocketAddr,
         status: MemberStatus,
-        (advertised, lag_ms): (Option<SocketAddr>, u16),
+        (advertised, host): (Option<SocketAddr>, HostReport),
         knowledge: Knowledge,
     ) {
         let Some(member) = self.members.get_mut(&node) else {
@@ -78,7 +78,7 @@ impl Membership {
         }
         member.address = Some(address);
         member.advertised = advertised;
-        member.lag_ms = lag_ms;
+        member.host = host;
         let has_become_slow = status.is_slow() && !member.status.is_slow();
         self.is_member_list_changed |= member.status.budget_mib != status.budget_mib;
         member.status = status;

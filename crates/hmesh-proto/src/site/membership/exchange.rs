@@ -129,7 +129,7 @@ impl Membership {
                     advertised: self.advertised,
                     instance: self.instance,
                     observed: address,
-                    lag_ms: self.get_lag_ms() as u16,
+                    host: self.build_host_report(),
                 };
                 self.send_probe(address, &key, false, ack);
                 self.record_trailer(sender, None, trailer);
@@ -154,13 +154,13 @@ impl Membership {
                 advertised,
                 instance,
                 observed,
-                lag_ms,
+                host,
             } if nonce == member.nonce
                 && self.clock_ms.saturating_sub(sent_ms) <= MAX_ROUND_TRIP_MS =>
             {
                 let round_trip_ms = self.clock_ms.saturating_sub(sent_ms).max(0);
                 self.awareness.record_delay(round_trip_ms);
-                self.record_round_trip(sender, round_trip_ms);
+                self.record_round_trip(sender, round_trip_ms, host);
                 if let Some(member) = self.members.get_mut(&sender) {
                     member.answered_ping_ms = member.answered_ping_ms.max(sent_ms);
                 }
@@ -169,7 +169,7 @@ impl Membership {
                     sender,
                     address,
                     status,
-                    (advertised, lag_ms),
+                    (advertised, host),
                     Knowledge::FirstHand,
                 );
                 self.record_own_address(sender, observed);

@@ -77,8 +77,8 @@ pub struct Member {
     pub instances: [Option<u32>; 2],
     /// When an earlier process last answered after its successor, and the addresses of both.
     pub clone: Option<(i64, [SocketAddr; 2])>,
-    /// The `lag_ms` of the last answer.
-    pub lag_ms: u16,
+    /// The report in the last answer.
+    pub host: super::probe::HostReport,
     /// The highest `sent_ms` of the pings of the member's present process.
     pub newest_ping_ms: i64,
     pub last_ack_ms: i64,
@@ -119,7 +119,7 @@ impl Member {
             status: MemberStatus::default(),
             instances: [None; 2],
             clone: None,
-            lag_ms: 0,
+            host: Default::default(),
             newest_ping_ms: 0,
             last_ack_ms: i64::MIN / 2,
             answered_ping_ms: i64::MIN / 2,

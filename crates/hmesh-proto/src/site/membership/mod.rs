@@ -19,6 +19,7 @@ mod exchange;
 mod holders;
 mod member;
 pub mod probe;
+mod processor;
 mod roster;
 mod roster_pings;
 mod slowness;
@@ -141,6 +142,7 @@ pub struct Membership {
     pub received_trailers: Vec<ProbeTrailer>,
     pub view: View,
     pub awareness: awareness::Awareness,
+    pub processor: processor::ProcessorHistory,
     /// Datagrams to send.
     pub datagrams: Vec<(SocketAddr, Vec<u8>)>,
     /// Members whose silence this node must announce.
@@ -148,6 +150,8 @@ pub struct Membership {
     /// Whether the result of [`Membership::list_members`] has changed.
     pub is_member_list_changed: bool,
     pub suspicion_count: u64,
+    /// The times that this node has declared itself slow, or its site congested.
+    pub demotion_count: u64,
     credentials: Credentials,
     /// When the certificate was renewed. Pings carry it until the member answers a later one.
     renewed_ms: i64,
@@ -209,6 +213,7 @@ impl Membership {
             accusations: Vec::new(),
             is_member_list_changed: false,
             suspicion_count: 0,
+            demotion_count: 0,
             advertised: config
                 .advertise
                 .filter(|address| !address.ip().is_unspecified()),
@@ -230,6 +235,7 @@ impl Membership {
             next_move_announcement_ms: 0,
             hello_answers: Default::default(),
             awareness: Default::default(),
+            processor: Default::default(),
             status: MemberStatus {
                 budget_mib: config.disk_budget_mib.unwrap_or(u32::MAX),
                 ..MemberStatus::default()
@@ -272,6 +278,7 @@ impl Membership {
         let demotion = demotion.or(self.review_slowness());
         if demotion == Some(Demotion::Slow) && !self.is_slow() {
             tracing::warn!("this node is much slower than its peers, and gives up its roles");
+            self.demotion_count += 1;
             self.invalidate_view(0);
         }
         self.announce_status(MemberStatus {
@@ -285,6 +292,7 @@ impl Membership {
     }
 
     pub fn announce_congestion(&mut self, is_congested: bool) {
+        self.demotion_count += u64::from(is_congested && !self.status.is_congested);
         self.announce_status(MemberStatus {
             is_congested,
             ..self.status

@@ -13,6 +13,32 @@ pub use crate::wire::{Demotion, MemberStatus};
 const VERSION: u8 = 2;
 const TAG_BYTES: usize = 16;
 
+/// What a member says of its host. Releases before 0.3.4 read all 16 bits as the lag, so they too take no
+/// contended host for prompt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostReport(u16);
+
+impl HostReport {
+    const LAG_BITS: u32 = 11;
+    const MAX_LAG_MS: i64 = (1 << Self::LAG_BITS) - 1;
+    const MAX_SLOWDOWN: i64 = 1 << (u16::BITS - Self::LAG_BITS);
+
+    pub fn new(lag_ms: i64, slowdown: i64) -> Self {
+        let excess = slowdown.clamp(1, Self::MAX_SLOWDOWN) - 1;
+        HostReport((excess << Self::LAG_BITS | lag_ms.clamp(0, Self::MAX_LAG_MS)) as u16)
+    }
+
+    /// Returns the time that the member has lately lost.
+    pub fn get_lag_ms(self) -> i64 {
+        i64::from(self.0) & Self::MAX_LAG_MS
+    }
+
+    /// Returns the factor by which other threads of its host prolong its work.
+    pub fn get_slowdown(self) -> i64 {
+        1 + i64::from(self.0 >> Self::LAG_BITS)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ProbeKind {
     /// The sender cannot authenticate the receiver, and asks for a `Ping` with its certificate.
@@ -33,8 +59,7 @@ pub enum ProbeKind {
         instance: u32,
         /// The source address of the ping.
         observed: SocketAddr,
-        /// The time that the sender has lately lost.
-        lag_ms: u16,
+        host: HostReport,
     },
     /// Asks the receiver to ping `target`.
     IndirectPing {

@@ -97,7 +97,7 @@ impl Membership {
         if nonce == member.nonce && round_trip_ms <= MAX_ROUND_TRIP_MS {
             // A newer record may have overtaken the answer.
             let status = std::cmp::max_by_key(member.status, status, |status| status.version);
-            let details = (member.advertised, member.lag_ms);
+            let details = (member.advertised, member.host);
             self.awareness.record_delay(round_trip_ms);
             self.handle_ack(sender, address, status, details, Knowledge::Hearsay);
         }

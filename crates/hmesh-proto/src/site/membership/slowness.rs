@@ -1,14 +1,16 @@
 //! A node that is alive but slow gives up its roles (journal/design/slow-roles.md).
 //!
 //! Its *lag* is a leaky bucket of the time by which its event loop and its probes were late. A role holder
-//! with a high lag compares it with that of a few random members. If most of those are prompt, it demotes
-//! itself. So an overload of the whole site moves no role, and no node can demote another.
+//! with a high lag asks a few random members. It demotes itself if most of those are prompt, and would stay
+//! so with its work. So neither a role's own load nor an overload of the whole site moves a role, and no node
+//! can demote another.
 
 use hmesh_identity::NodeId;
 
 use super::Membership;
 use super::member::Member;
-use super::probe::{Demotion, MemberStatus};
+use super::probe::{Demotion, HostReport, MemberStatus};
+use super::processor::ProcessorUse;
 
 /// A shorter delay is ordinary scheduling.
 pub const MIN_LATENESS_MS: i64 = 100;
@@ -23,10 +25,12 @@ const WITNESS_COUNT: usize = 3;
 const PROMPT_DIVISOR: i64 = 8;
 /// Witnesses that have not shown a difference in this time are replaced.
 const COMPARISON_TIMEOUT_MS: i64 = 2000;
+/// The interval over which a member measures the use of its processor for its answers.
+const REPORT_INTERVAL_MS: i64 = 1000;
 /// A demotion outlasts the slowness by this long, and by twice as long after each relapse.
 const MIN_HOLD_MS: i64 = 30_000;
 const MAX_HOLD_MS: i64 = 32 * MIN_HOLD_MS;
-/// If the roles' own load makes their holders slow, they stop moving after this many demotions.
+/// If a cause that is not measured follows the roles, they stop moving after this many demotions.
 const MAX_DEMOTED_COUNT: usize = 16;
 
 /// Keeps a state for a while after its cause has ended, and for longer after each relapse.
@@ -55,6 +59,8 @@ impl Hold {
 pub struct Slowness {
     /// The lag, and the time at which it had that value.
     lag_ms: (i64, i64),
+    /// What the thread did during the latest delays.
+    use_during_delays: ProcessorUse,
     /// The member that answered last, and the round trip.
     last_answer: Option<(NodeId, i64)>,
     /// The witnesses, and when they were pinged.
@@ -63,9 +69,16 @@ pub struct Slowness {
 }
 
 impl Membership {
-    pub(super) fn get_lag_ms(&self) -> i64 {
+    fn get_lag_ms(&self) -> i64 {
         let (lag_ms, time_ms) = self.slowness.lag_ms;
         (lag_ms - (self.clock_ms - time_ms) / LEAK_DIVISOR).max(0)
+    }
+
+    pub(super) fn build_host_report(&self) -> HostReport {
+        let recent_use = self.processor.measure_use(REPORT_INTERVAL_MS);
+        // The inputs of a busy node wait in its socket, which only its own probes would show.
+        let lag_ms = (self.get_lag_ms()).max(i64::from(recent_use.is_busy()) * SLOW_LAG_MS);
+        HostReport::new(lag_ms, recent_use.compute_slowdown())
     }
 
     /// Records that this process ran `lateness_ms` after it was due.
@@ -74,12 +87,16 @@ impl Membership {
         if lateness_ms >= MIN_LATENESS_MS && self.is_ready() {
             let lag_ms = self.get_lag_ms() + lateness_ms.min(MAX_SAMPLE_MS);
             self.slowness.lag_ms = (lag_ms.min(MAX_LAG_MS), self.clock_ms);
+            let use_during_delay = self.processor.measure_use(lateness_ms);
+            (self.slowness.use_during_delays).add_with_decay(use_during_delay);
         }
     }
 
-    /// Counts the shorter of the last two round trips, because two members are rarely slow together.
-    pub(super) fn record_round_trip(&mut self, node: NodeId, round_trip_ms: i64) {
-        if let Some((former, former_ms)) = self.slowness.last_answer.replace((node, round_trip_ms))
+    /// Counts the shorter of the last two round trips to members that report no delay of their own.
+    pub(super) fn record_round_trip(&mut self, node: NodeId, round_trip_ms: i64, host: HostReport) {
+        if host.get_lag_ms() < SLOW_LAG_MS / 2
+            && let Some((former, former_ms)) =
+                self.slowness.last_answer.replace((node, round_trip_ms))
             && former != node
         {
             self.record_lateness(round_trip_ms.min(former_ms));
@@ -121,7 +138,8 @@ impl Membership {
         (self.slowness.demotion.is_active(clock_ms)).then_some(Demotion::Slow)
     }
 
-    /// Whether `lag_ms` is high, and most witnesses have a far lower one. They are asked in advance.
+    /// Whether `lag_ms` is high, and most witnesses have a far lower one and a host on which this node's work
+    /// would not cause it. They are asked in advance.
     fn compare_lag(&mut self, lag_ms: i64) -> bool {
         let clock_ms = self.clock_ms;
         let current = (self.slowness.comparison.take())
@@ -134,7 +152,10 @@ impl Membership {
             (witnesses, clock_ms)
         });
         let is_prompt = |member: &&Member| {
-            member.last_ack_ms >= asked_ms && i64::from(member.lag_ms) * PROMPT_DIVISOR <= lag_ms
+            member.last_ack_ms >= asked_ms
+                && member.host.get_lag_ms() * PROMPT_DIVISOR <= lag_ms
+                && !(self.slowness.use_during_delays)
+                    .is_busy_at_slowdown(member.host.get_slowdown())
         };
         let members = witnesses.iter().filter_map(|node| self.members.get(node));
         let prompt_count = members.filter(is_prompt).count();
