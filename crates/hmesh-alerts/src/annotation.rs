@@ -84,6 +84,11 @@ pub enum Action {
     },
     /// The alert's episode has two sources. It overrides every `MarkSingleSource`, earlier or later.
     ClearSingleSource,
+    /// Activity outside the last close has opened the incident again. That `reason` then holds on every
+    /// server, also if a muted or retroactive alert lists the same activity.
+    Reopen {
+        reason: String,
+    },
     /// An action of a later release. It is stored, and has no effect.
     #[serde(other)]
     Unknown,
@@ -97,6 +102,9 @@ pub struct CloseScope {
     pub sites: BTreeSet<String>,
     /// Includes the original names of renamed rules.
     pub detection_rules: BTreeSet<String>,
+    /// The keys of its `successes`. Releases before 0.3.4 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successes: Option<BTreeSet<String>>,
     /// Older events reopen nothing.
     pub since: Timestamp,
     /// Its `event_count`. Releases before 0.3 recorded none.

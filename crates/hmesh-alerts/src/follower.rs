@@ -223,6 +223,7 @@ pub async fn update_incidents(
                 if let Some(incident) = incidents::find_incident(transaction, id)? {
                     incident_updates::update_incident(transaction, &incident, |incident| {
                         for (site, evidence) in answers {
+                            incident.add_successes(&site, &evidence, &rules);
                             incident.add_evidence(&site, evidence);
                         }
                         for rule in rules.rules() {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_api::SiteEvidence;
-use hmesh_correlate::Correlation;
+use hmesh_api::{DescribedEvent, SiteEvidence};
+use hmesh_correlate::{Correlation, RuleSet};
 use hmesh_verdict::alert::{Timestamp, Window};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,9 @@ pub(crate) const MAX_LIST_LENGTH: usize = 128;
 
 /// The most unlisted values of one detection rule, and of an incident.
 const MAX_UNLISTED_COUNTS: (usize, usize) = (1024, 4096);
+
+/// The most accounts and hosts in [`Incident::successes`].
+const MAX_SUCCESS_COUNT: usize = 1024;
 
 /// The most fields in [`Incident::values`].
 const MAX_FIELD_COUNT: usize = 16;
@@ -47,7 +50,7 @@ pub enum IncidentState {
     Open,
     /// An analyst is working on it. New alerts leave it in this state.
     Acknowledged,
-    /// Resolved. A new alert, site or detection rule opens it again.
+    /// Resolved. A new alert, site, detection rule or success opens it again.
     Closed,
 }
 
@@ -171,8 +174,11 @@ pub struct Incident {
     pub evidence_window: Window,
     /// The earliest `event_time`.
     pub first_event_time: Timestamp,
-    /// The latest `event_time`.
+    /// The latest `event_time`, or `reopened_at` if that is later. It orders the list.
     pub last_event_time: Timestamp,
+    /// When this server last opened it again, unless it has been closed since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reopened_at: Option<Timestamp>,
     /// The latest `received_at`.
     pub received_at: Timestamp,
     /// The flags of its alerts.
@@ -201,6 +207,23 @@ pub struct Incident {
     pub event_count: u64,
     /// The entity's events by site.
     pub activity: BTreeMap<String, SiteActivity>,
+    /// The accounts and hosts against which the entity has succeeded, each with the earliest such event.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub successes: BTreeMap<String, Timestamp>,
+    /// Grows when it gains a site, detection rule or success that none of its alerts shows.
+    #[serde(default)]
+    pub scope_revision: u64,
+}
+
+/// Describes the account and the host of an event, as keys of [`Incident::successes`], each with its value.
+pub(crate) fn list_targets<'a>(
+    site: &str,
+    host: &'a Option<String>,
+    fields: &'a BTreeMap<String, String>,
+) -> Vec<(String, &'a String)> {
+    let account = (fields.get("user.name")).map(|name| (format!("account {name}"), name));
+    let host = (host.as_ref()).map(|host| (format!("host {host} in {site}"), host));
+    account.into_iter().chain(host).collect()
 }
 
 fn extend_list<'a>(list: &mut BTreeSet<String>, values: impl IntoIterator<Item = &'a String>) {
@@ -236,6 +259,7 @@ impl Incident {
             },
             first_event_time: alert.event_time,
             last_event_time: alert.event_time,
+            reopened_at: None,
             received_at: stored.received_at,
             flags: list_alert_flags(stored),
             rules: BTreeSet::from([alert.rule.clone()]),
@@ -248,6 +272,8 @@ impl Incident {
             unlisted_values: BTreeMap::new(),
             event_count: 0,
             activity: BTreeMap::new(),
+            successes: BTreeMap::new(),
+            scope_revision: 0,
         };
         extend_list(&mut incident.tags, &alert.tags);
         for item in &alert.evidence {
@@ -291,8 +317,9 @@ impl Incident {
         }
     }
 
-    /// Returns the incident as the API serves it: `unlisted_values` is only counted.
+    /// Returns the incident as the API serves it: `unlisted_values` is only counted, and `successes` is left out.
     pub(crate) fn into_json(mut self) -> serde_json::Value {
+        self.successes.clear();
         let unlisted = BTreeSet::from_iter(
             std::mem::take(&mut self.unlisted_values)
                 .into_values()
@@ -303,8 +330,44 @@ impl Incident {
         json
     }
 
+    /// Records the successes among the events of `site`. Call it before [`Self::add_evidence`].
+    pub(crate) fn add_successes(&mut self, site: &str, evidence: &SiteEvidence, rules: &RuleSet) {
+        let is_success = |event: &&DescribedEvent| {
+            (event.rules.iter()).any(|rule| rules.pack().is_success_rule(rule))
+        };
+        let known = BTreeSet::from_iter(self.successes.keys().cloned());
+        let mut unseen = Vec::new();
+        for event in (evidence.samples.iter().chain(&evidence.events)).filter(is_success) {
+            let time = clamp_time(event.key.time_ms);
+            for (target, value) in list_targets(site, &event.host, &event.fields) {
+                let is_shown = time <= self.last_event_time
+                    && (self.related.contains(value)
+                        || self.entity.values().any(|own| own == value));
+                unseen.extend((!is_shown && !known.contains(&target)).then(|| target.clone()));
+                self.merge_success(target, time);
+            }
+        }
+        let has_grown = unseen
+            .iter()
+            .any(|target| self.successes.contains_key(target));
+        self.scope_revision += u64::from(has_grown);
+    }
+
+    /// Beyond the limit the oldest success is dropped, so that a new one is never hidden.
+    fn merge_success(&mut self, mut target: String, time: Timestamp) {
+        target.truncate(target.floor_char_boundary(MAX_VALUE_BYTES));
+        let first_time = self.successes.entry(target).or_insert(time);
+        *first_time = time.min(*first_time);
+        if self.successes.len() > MAX_SUCCESS_COUNT
+            && let Some((oldest, _)) = self.successes.iter().min_by_key(|(_, time)| **time)
+        {
+            self.successes.remove(&oldest.clone());
+        }
+    }
+
     /// Adds what `site` holds in the evidence window. The caller derives the triage state.
     pub(crate) fn add_evidence(&mut self, site: &str, evidence: SiteEvidence) {
+        let former_counts = (self.sites.len(), self.detection_rules.len());
         extend_list(&mut self.sources, &evidence.nodes);
         for event in evidence.samples.iter().chain(&evidence.events) {
             let rule = event.rules.first().map_or("", String::as_str);
@@ -318,6 +381,8 @@ impl Incident {
                 .collect(),
         };
         self.merge_activity(site.to_owned(), activity);
+        self.scope_revision +=
+            u64::from(former_counts != (self.sites.len(), self.detection_rules.len()));
     }
 
     /// Records which of its detection rules `correlation` lists under a new name.
@@ -354,6 +419,11 @@ impl Incident {
         self.last_event_time = self.last_event_time.max(other.last_event_time);
         self.received_at = self.received_at.max(other.received_at);
         self.reopen_reason = self.reopen_reason.take().or(other.reopen_reason);
+        self.reopened_at = self.reopened_at.max(other.reopened_at);
+        self.scope_revision += other.scope_revision;
+        for (target, time) in other.successes {
+            self.merge_success(target, time);
+        }
         self.flags.extend(other.flags);
         extend_list(&mut self.rules, &other.rules);
         extend_list(&mut self.tags, &other.tags);

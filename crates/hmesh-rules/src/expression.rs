@@ -160,6 +160,21 @@ impl Expression {
         Self::unwrap_single(flattened.collect(), Self::And)
     }
 
+    /// Whether it matches only events whose `field` equals `text`, which is in lower case.
+    pub fn requires_text(&self, field: &str, text: &str) -> bool {
+        let requires_text = |operand: &Self| operand.requires_text(field, text);
+        match self {
+            Self::And(operands) => operands.iter().any(requires_text),
+            Self::Or(operands) => operands.iter().all(requires_text),
+            Self::Not(_) => false,
+            Self::Atom(atom) => {
+                (atom.field.as_ref()).is_some_and(|name| name.name == field)
+                    && matches!(&*atom.predicate, Predicate::AnyLiteral(literals)
+                        if *literals == [Literal::Text(text.to_owned(), Position::Whole)])
+            }
+        }
+    }
+
     pub fn any_of(operands: impl IntoIterator<Item = Self>) -> Self {
         let flattened = operands.into_iter().flat_map(|operand| match operand {
             Self::Or(nested) => nested,

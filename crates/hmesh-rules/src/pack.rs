@@ -37,6 +37,8 @@ pub struct RulePack {
     finding_rules: BTreeSet<String>,
     /// The `respond` of each correlation that has one, by name. No verdict signs it either.
     responses: BTreeMap<String, Response>,
+    /// The names of the detection rules that require `event.outcome: success`.
+    success_rules: BTreeSet<String>,
     filter_count: usize,
     warnings: Vec<RuleError>,
     matcher: Matcher,
@@ -209,7 +211,12 @@ impl RulePack {
         }
         warnings.sort();
         let detections = &identities[correlations.len()..];
+        let success_rules = (detection_names.iter().zip(&expressions))
+            .filter(|(_, expression)| expression.requires_text("event.outcome", "success"))
+            .map(|(name, _)| name.clone())
+            .collect();
         Self {
+            success_rules,
             detection_names,
             detection_original_names: detections
                 .iter()
@@ -251,6 +258,11 @@ impl RulePack {
     /// Whether the correlation `name` gives a finding when its condition holds without two sources.
     pub fn has_findings(&self, name: &str) -> bool {
         self.finding_rules.contains(name)
+    }
+
+    /// Whether the detection rule `name` matches only actions that have succeeded, such as logins.
+    pub fn is_success_rule(&self, name: &str) -> bool {
+        self.success_rules.contains(name)
     }
 
     /// Returns the `respond` of each correlation that has one, by the correlation's name.

@@ -105,6 +105,8 @@ fn normalize_text(
 pub struct StateRequest {
     state: IncidentState,
     last_sequence: Option<i64>,
+    alert_count: Option<u64>,
+    scope_revision: Option<u64>,
     reason: Option<String>,
 }
 
@@ -114,11 +116,17 @@ impl StateRequest {
         connection: &Connection,
         incident: &Incident,
     ) -> TriageOutcome<Vec<Action>> {
-        if self
-            .last_sequence
-            .is_some_and(|seen| seen < incident.last_sequence)
-        {
-            let message = format!("incident {} has an alert after last_sequence", incident.id);
+        // Both are numbers of one store, so a higher one comes from another server or a former disk.
+        let has_other_alerts = (self.last_sequence)
+            .is_some_and(|seen| seen != incident.last_sequence)
+            || (self.alert_count).is_some_and(|seen| seen != incident.alert_count);
+        let has_other_scope = self.state == IncidentState::Closed
+            && (self.scope_revision).is_some_and(|seen| seen != incident.scope_revision);
+        if has_other_alerts || has_other_scope {
+            let message = format!(
+                "incident {} has changed since it was read: its last_sequence is {}, its alert_count {} and its scope_revision {}",
+                incident.id, incident.last_sequence, incident.alert_count, incident.scope_revision
+            );
             return Ok(Err(ApiError::new(StatusCode::CONFLICT, message)));
         }
         if self.state == incident.state
@@ -160,6 +168,8 @@ pub struct CloseRequest {
 struct SeenIncident {
     id: IncidentId,
     last_sequence: Option<i64>,
+    alert_count: Option<u64>,
+    scope_revision: Option<u64>,
 }
 
 pub(super) async fn close_incidents(
@@ -177,11 +187,19 @@ pub(super) async fn close_incidents(
     .await?;
     let body = state.store.write(move |transaction| {
         let (mut closed, mut refused) = (Vec::new(), Vec::new());
-        for SeenIncident { id, last_sequence } in incidents {
+        for SeenIncident {
+            id,
+            last_sequence,
+            alert_count,
+            scope_revision,
+        } in incidents
+        {
             match apply_actions(transaction, &id, &user, |connection, incident| {
                 let request = StateRequest {
                     state: IncidentState::Closed,
                     last_sequence,
+                    alert_count,
+                    scope_revision,
                     // Another user may have closed it since the list was read.
                     reason: reason
                         .clone()

@@ -103,7 +103,10 @@ fn add_incident_exports(
             | Action::AddNote { .. }
             | Action::MarkSingleSource { .. }
             | Action::ClearSingleSource => incident.window.end.0,
-            Action::Deliver { .. } | Action::Attempt { .. } | Action::Unknown => continue,
+            Action::Deliver { .. }
+            | Action::Attempt { .. }
+            | Action::Reopen { .. }
+            | Action::Unknown => continue,
         };
         let end_ms = end_ms.max(annotation.time.0);
         let mut add_export = |audience, duration_ms: i64, mut payloads: Vec<Vec<u8>>| {

@@ -25,7 +25,10 @@ fn parse_annotation(shared: &SharedAnnotation) -> Option<Annotation> {
         Action::MarkSingleSource { .. } | Action::ClearSingleSource => {
             shared.signer.role == Role::Console
         }
-        Action::Deliver { .. } | Action::Attempt { .. } | Action::Unknown => false,
+        Action::Deliver { .. }
+        | Action::Attempt { .. }
+        | Action::Reopen { .. }
+        | Action::Unknown => false,
     };
     (is_permitted && (0..MAX_TIME_MS).contains(&annotation.time.0)).then_some(annotation)
 }

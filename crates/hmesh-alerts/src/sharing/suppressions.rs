@@ -10,7 +10,7 @@ use hmesh_verdict::alert::Alert;
 use crate::annotation::{Action, Annotation};
 use crate::incident::Entity;
 use crate::store::annotations::compute_id;
-use crate::store::triage::is_muted;
+use crate::store::mutes::is_muted;
 
 /// What the fleet's shared annotations say in one site.
 #[derive(Default)]

@@ -3,21 +3,16 @@
 use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
-use super::annotations::{compute_id, list_annotations, list_entity_mutes};
-use super::columns::{Json, compress_bytes, get_document};
-use super::{StoredAlert, closed_alerts, deliveries, incident_updates, reports, requeue, verdicts};
+use super::annotations::{
+    compute_id, find_anchor, get_muted_entity, insert_row, list_annotations, list_entity_mutes,
+};
+use super::columns::{Json, get_document};
+use super::{closed_alerts, deliveries, incident_updates, reports, requeue, verdicts};
 use crate::annotation::{Action, Annotation, CONSOLE_USER};
-use crate::incident::{Entity, Incident};
+use crate::incident::Incident;
 
 /// A mute whose `time` is further ahead of the clock records its start separately.
 const MAX_MUTE_DELAY_MS: i64 = 1000;
-
-fn get_muted_entity(annotation: &Annotation) -> Option<&Entity> {
-    match &annotation.action {
-        Action::Mute { entity, .. } => Some(entity),
-        _ => None,
-    }
-}
 
 /// Adds the annotation whose JSON is `payload`, and updates the incidents that it affects.
 /// `is_logged` says whether it comes from the annotation log. A repeat changes nothing else.
@@ -33,20 +28,7 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
     else {
         return Ok(());
     };
-    let muted_entity = get_muted_entity(&annotation).map(Json);
-    connection
-        .prepare_cached(
-            "INSERT INTO annotations
-             VALUES (?1, ?2, (SELECT incident FROM alerts WHERE id = ?2), ?3, ?4, ?5, ?6)",
-        )?
-        .execute(params![
-            id,
-            annotation.alert_id,
-            muted_entity,
-            annotation.time.0,
-            is_logged,
-            compress_bytes(payload)?,
-        ])?;
+    insert_row(connection, &annotation, payload, is_logged)?;
     closed_alerts::insert_links(connection, &annotation)?;
     deliveries::insert_rows(connection, id, &annotation.action)?;
     reports::insert_update(connection, id, &annotation)?;
@@ -153,19 +135,6 @@ fn list_affected_incidents(
 fn update_incidents(connection: &Connection, affected: Vec<Incident>) -> Result<()> {
     (affected.iter())
         .try_for_each(|incident| incident_updates::update_incident(connection, incident, |_| ()))
-}
-
-/// Returns the id of the alert of `incident` that the mesh keeps longest, so that a refilled console has it.
-fn find_anchor(connection: &Connection, incident: &Incident) -> Result<String> {
-    let mut select = connection.prepare_cached(
-        "SELECT document FROM alerts WHERE incident = ? AND withdrawn_sequence = 0",
-    )?;
-    let mut best = None;
-    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
-        let alert = stored?.alert;
-        best = best.max(Some((alert.verified, alert.event_time, alert.id)));
-    }
-    Ok(best.map_or_else(|| incident.stable_id.clone(), |(_, _, id)| id))
 }
 
 /// Stores the `actions` that `user` takes at `now`.

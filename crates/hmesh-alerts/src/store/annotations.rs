@@ -1,16 +1,59 @@
-//! Reads the `annotations` table.
+//! The rows of the `annotations` table.
 
 use hmesh_verdict::alert::Timestamp;
-use rusqlite::{Connection, Result};
+use rusqlite::{Connection, Result, params};
 
-use super::columns::{Json, decompress_bytes, get_document};
+use super::columns::{Json, compress_bytes, decompress_bytes, get_document};
 use super::{StoredAlert, closed_alerts};
 use crate::annotation::{Action, Annotation};
-use crate::incident::Entity;
+use crate::incident::{Entity, Incident};
 
 /// Returns the primary key of the annotation whose JSON is `payload`.
 pub fn compute_id(payload: &[u8]) -> [u8; 16] {
     xxhash_rust::xxh3::xxh3_128(payload).to_be_bytes()
+}
+
+pub fn get_muted_entity(annotation: &Annotation) -> Option<&Entity> {
+    match &annotation.action {
+        Action::Mute { entity, .. } => Some(entity),
+        _ => None,
+    }
+}
+
+/// Adds `annotation`, whose JSON is `payload`, without its effects.
+pub fn insert_row(
+    connection: &Connection,
+    annotation: &Annotation,
+    payload: &[u8],
+    is_logged: bool,
+) -> Result<()> {
+    connection
+        .prepare_cached(
+            "INSERT INTO annotations
+             VALUES (?1, ?2, (SELECT incident FROM alerts WHERE id = ?2), ?3, ?4, ?5, ?6)",
+        )?
+        .execute(params![
+            compute_id(payload),
+            annotation.alert_id,
+            get_muted_entity(annotation).map(Json),
+            annotation.time.0,
+            is_logged,
+            compress_bytes(payload)?,
+        ])
+        .map(drop)
+}
+
+/// Returns the id of the alert of `incident` that the mesh keeps longest, so that a refilled console has it.
+pub fn find_anchor(connection: &Connection, incident: &Incident) -> Result<String> {
+    let mut select = connection.prepare_cached(
+        "SELECT document FROM alerts WHERE incident = ? AND withdrawn_sequence = 0",
+    )?;
+    let mut best = None;
+    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
+        let alert = stored?.alert;
+        best = best.max(Some((alert.verified, alert.event_time, alert.id)));
+    }
+    Ok(best.map_or_else(|| incident.stable_id.clone(), |(_, _, id)| id))
 }
 
 /// Sets `single_source` and `single_source_cleared` of `stored` from its annotations. Returns whether
@@ -80,6 +123,7 @@ pub fn list_annotations(connection: &Connection, id: i64) -> Result<Vec<Annotati
 /// Returns the annotations of incident `id` as users see them: one for each action, without scopes.
 pub fn list_history(connection: &Connection, id: i64) -> Result<Vec<Annotation>> {
     let mut history = list_annotations(connection, id)?;
+    history.retain(|annotation| !matches!(annotation.action, Action::Reopen { .. }));
     for annotation in &mut history {
         if let Action::SetState { scope, .. } = &mut annotation.action {
             *scope = None;

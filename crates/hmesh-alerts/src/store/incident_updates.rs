@@ -1,12 +1,14 @@
 //! Keeps the `incidents` table in step with the alerts and the annotations.
 
+use std::collections::BTreeSet;
+
 use rusqlite::{Connection, Result, params};
 
 use super::columns::{Document, Json};
-use super::incidents::ID_DIGIT_COUNT;
-use super::{listings, requeue, search, triage};
+use super::incidents::{ID_DIGIT_COUNT, find_incident_by_sequence};
+use super::{listings, read_clock, requeue, search, triage};
 use crate::StoredAlert;
-use crate::incident::{Incident, get_level_rank};
+use crate::incident::{Incident, IncidentState, get_level_rank};
 
 /// Returns the id of the incident that results from adding `stored` to its `neighbors`: that of the
 /// neighbor that was stored first, or else a new one.
@@ -40,7 +42,7 @@ pub fn choose_incident_id(
     Ok(id)
 }
 
-/// Stores `incident` under its id, merged with its `neighbors`.
+/// Stores `incident` under its id, merged with its `neighbors`. The caller derives its triage state.
 pub fn merge_incident(
     connection: &Connection,
     mut incident: Incident,
@@ -63,7 +65,6 @@ pub fn merge_incident(
                 .execute([incident.id, merged_id])?;
         }
     }
-    update_triage(connection, &mut incident)?;
     connection
         .prepare_cached(
             "INSERT INTO incidents VALUES (?, ?, ?, ?, ?, ?, (SELECT uptime_ms FROM metadata), ?)",
@@ -83,7 +84,15 @@ pub fn merge_incident(
 /// Derives the triage state of `incident`, and tells the outputs if it has been reopened.
 fn update_triage(connection: &Connection, incident: &mut Incident) -> Result<()> {
     let was_reopened = incident.reopen_reason.is_some();
+    let was_closed = incident.state == IncidentState::Closed;
     triage::apply_annotations(connection, incident)?;
+    if was_closed && incident.reopen_reason.is_some() {
+        let now = read_clock();
+        incident.reopened_at = Some(now);
+        incident.last_event_time = incident.last_event_time.max(now);
+    } else if incident.state == IncidentState::Closed && incident.reopened_at.take().is_some() {
+        incident.last_event_time = triage::find_last_alert_time(connection, incident)?;
+    }
     if incident.reopen_reason.is_some()
         && !was_reopened
         && let Some(close) = triage::find_last_close(connection, incident)?
@@ -107,10 +116,32 @@ pub fn update_incident(
         return Ok(());
     }
     connection
-        .prepare_cached("UPDATE incidents SET document = ? WHERE id = ?")?
-        .execute(params![Document(&incident), incident.id])?;
+        .prepare_cached("UPDATE incidents SET document = ?, sort_key = ? WHERE id = ?")?
+        .execute(params![
+            Document(&incident),
+            search::compute_sort_key(incident.last_event_time, incident.last_sequence),
+            incident.id
+        ])?;
     search::remove_from_index(connection, stored)?;
     search::add_to_index(connection, &incident)
+}
+
+/// Derives the triage state of the incidents that hold the alerts with `sequences`, once each. That reads
+/// all alerts of an incident, so a transaction does it after its last alert.
+pub fn derive_triage(
+    connection: &Connection,
+    sequences: impl IntoIterator<Item = i64>,
+) -> Result<()> {
+    let mut select = connection.prepare_cached("SELECT incident FROM alerts WHERE sequence = ?")?;
+    let mut ids = BTreeSet::new();
+    for sequence in sequences {
+        if ids.insert(select.query_row([sequence], |row| row.get::<_, i64>(0))?)
+            && let Some(incident) = find_incident_by_sequence(connection, sequence)?
+        {
+            update_incident(connection, &incident, |_| ())?;
+        }
+    }
+    Ok(())
 }
 
 /// Deletes `incident` with its alerts, and with its annotations other than mutes. The alerts leave tombstones.

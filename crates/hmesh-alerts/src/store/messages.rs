@@ -133,11 +133,12 @@ impl Receiver {
                 && !has_delivered(&stored.format_message_key())?;
             return Ok(is_due.then_some(stored));
         }
-        if !is_forwarded || !(self.is_selected)(&stored.alert) {
+        if !(self.is_selected)(&stored.alert) {
             return Ok(None);
         }
         // A refill passes through the earlier states of an alert again.
-        let is_current = has_delivered(&stored.format_message_key())?
+        let is_current = !is_forwarded
+            || has_delivered(&stored.format_message_key())?
             || has_delivered(&stored.format_cleared_key())?
             || !stored.single_source_cleared
                 && (has_delivered(&stored.format_single_source_key())?

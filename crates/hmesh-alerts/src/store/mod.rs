@@ -40,6 +40,7 @@ pub(crate) mod listings;
 mod messages;
 pub(crate) mod metadata;
 mod migration;
+pub(crate) mod mutes;
 mod outbox;
 mod page_checksums;
 pub(crate) mod quarantine;

@@ -7,7 +7,7 @@ use rusqlite::{Connection, params};
 use super::StoredAlert;
 use super::annotations::list_entity_mutes;
 use super::columns::{Json, get_document};
-use super::triage::is_muted;
+use super::mutes::is_episode_muted;
 use crate::incident::Entity;
 
 /// Queues the alert with `sequence`, as a new entry, for each output that has passed it. A receiver that
@@ -44,14 +44,23 @@ pub fn apply_mutes(transaction: &Connection, entity: &Entity) -> rusqlite::Resul
         .query_map([Json(entity)], |row| Ok((get_document(row)?, row.get(1)?)))?
         .collect::<rusqlite::Result<Vec<(StoredAlert, bool)>>>()?;
     for (stored, was_forwarded) in alerts {
-        let is_forwarded = !is_muted(&mutes, &stored.alert);
+        let is_forwarded = !is_episode_muted(&mutes, &stored);
         if is_forwarded != was_forwarded {
-            let sql = "UPDATE alerts SET is_forwarded = ? WHERE sequence = ?";
-            transaction.execute(sql, params![is_forwarded, stored.sequence])?;
-            requeue_alert(transaction, stored.sequence)?;
+            set_forwarded(transaction, stored.sequence, is_forwarded)?;
         }
     }
     Ok(())
+}
+
+/// Sets whether the alert with `sequence` goes to the outputs.
+pub fn set_forwarded(
+    transaction: &Connection,
+    sequence: i64,
+    is_forwarded: bool,
+) -> rusqlite::Result<()> {
+    let sql = "UPDATE alerts SET is_forwarded = ? WHERE sequence = ?";
+    transaction.execute(sql, params![is_forwarded, sequence])?;
+    requeue_alert(transaction, sequence)
 }
 
 /// Forwards each alert that no mute covers. In a backup of release 0.2.2 the flag has no second copy.

@@ -16,6 +16,9 @@ pub struct StoredAlert {
     pub alert: Alert,
     /// When this server first held the alert durably.
     pub received_at: Timestamp,
+    /// The `detected_at` of the episode's earliest verified verdict, if that precedes this verdict's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_detected_at: Option<Timestamp>,
     /// Whether the alert's verdict failed its check after it was listed as unverified.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub withdrawn: bool,
@@ -49,12 +52,18 @@ impl StoredAlert {
             sequence,
             alert,
             received_at,
+            first_detected_at: None,
             withdrawn: false,
             single_source: false,
             single_source_cleared: false,
             superseded: false,
             reopened: None,
         }
+    }
+
+    /// Returns when the episode was first decided.
+    pub fn get_first_decision(&self) -> Timestamp {
+        self.first_detected_at.unwrap_or(self.alert.detected_at)
     }
 
     /// Returns the sites that supplied evidence, sorted.

@@ -5,36 +5,17 @@ use std::collections::BTreeSet;
 use hmesh_verdict::alert::{Alert, Timestamp};
 use rusqlite::{Connection, Result};
 
-use super::StoredAlert;
-use super::annotations::{list_annotations, list_entity_mutes};
-use super::columns::get_document;
-use crate::annotation::{Action, Annotation, CloseScope};
-use crate::incident::{AlertFlag, Incident, IncidentState, get_level_rank, list_alert_flags};
+use super::annotations::{find_anchor, insert_row, list_annotations, list_entity_mutes};
+use super::columns::{Json, get_document};
+use super::mutes::{find_outlasted_end, is_episode_muted};
+use super::{StoredAlert, read_clock};
+use crate::annotation::{Action, Annotation, CONSOLE_USER, CloseScope};
+use crate::incident::{
+    AlertFlag, Incident, IncidentState, get_level_rank, list_alert_flags, list_targets,
+};
 
 /// Bounds the size of an annotation, which must fit one log entry.
 const MAX_SCOPE_LIST_LENGTH: usize = 32;
-
-/// Whether the latest of `mutes` that precedes the decision of `alert` covers it.
-pub fn is_muted(mutes: &[Annotation], alert: &Alert) -> bool {
-    let alert_rule = alert.original_rule.as_ref().unwrap_or(&alert.rule);
-    let period = mutes.iter().rev().find_map(|mute| match &mute.action {
-        Action::Mute {
-            rule,
-            original_rule,
-            since,
-            until,
-            ..
-        } if original_rule.as_ref().unwrap_or(rule) == alert_rule => {
-            let start = since.unwrap_or(mute.time);
-            (start <= alert.detected_at).then(|| until.map(|until| start..until))
-        }
-        _ => None,
-    });
-    period.flatten().is_some_and(|period| {
-        alert.event_time < period.end
-            && (period.contains(&alert.detected_at) || period.contains(&alert.event_time))
-    })
-}
 
 /// Returns the latest open or acknowledged state that no later close has ended. A close ends the
 /// states of its alerts, and of those that earlier closes had together with them, but not the state of
@@ -76,6 +57,10 @@ fn merge_scopes(annotations: &[Annotation]) -> CloseScope {
             merged.alert_ids.extend(scope.alert_ids);
             merged.sites.extend(scope.sites);
             merged.detection_rules.extend(scope.detection_rules);
+            merged.successes = scope.successes.map(|mut successes| {
+                successes.append(&mut merged.successes.take().unwrap_or_default());
+                successes
+            });
             merged.since = scope.since;
         }
     }
@@ -86,7 +71,13 @@ fn merge_scopes(annotations: &[Annotation]) -> CloseScope {
 pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Result<()> {
     let annotations = list_annotations(connection, incident.id)?;
     let mut scope = merge_scopes(&annotations);
+    if scope.successes.is_none() {
+        let closed_at = find_close_time(&annotations);
+        let earlier = (incident.successes.iter()).filter(|(_, time)| Some(**time) < closed_at);
+        scope.successes = Some(earlier.map(|(target, _)| target.clone()).collect());
+    }
     let (mut chosen_state, mut close_reason) = (None, None);
+    let mut recorded_reasons = BTreeSet::new();
     incident.assignee = None;
     let unclosed_state = find_unclosed_state(&annotations);
     for annotation in annotations {
@@ -95,32 +86,36 @@ pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Re
                 (chosen_state, close_reason) = (Some(state), reason)
             }
             Action::Assign { assignee } => incident.assignee = assignee,
+            Action::Reopen { reason } => drop(recorded_reasons.insert(reason)),
             _ => {}
         }
     }
     let previous_reason = incident.reopen_reason.take();
     incident.muted = false;
-    incident.state = match unclosed_state.or(chosen_state) {
+    match unclosed_state.or(chosen_state) {
         Some(IncidentState::Closed) => {
-            incident.reopen_reason =
-                find_reopen_reason(connection, incident, previous_reason, &mut scope)?;
-            match incident.reopen_reason {
+            let earlier_reason = iter_new_activity(incident, &scope).find(|reason| {
+                recorded_reasons.contains(reason) || Some(reason) == previous_reason.as_ref()
+            });
+            incident.reopen_reason = find_new_alert(connection, incident, &mut scope)?;
+            if incident.reopen_reason.is_none() {
+                incident.reopen_reason =
+                    earlier_reason.or_else(|| iter_new_activity(incident, &scope).next());
+                record_reopening(connection, incident, &recorded_reasons)?;
+            }
+            incident.state = match incident.reopen_reason {
                 Some(_) => IncidentState::Open,
                 None => IncidentState::Closed,
-            }
+            };
         }
-        Some(state) => state,
-        None if are_all_alerts_muted(connection, incident)? => {
-            incident.muted = true;
-            IncidentState::Closed
-        }
-        None => IncidentState::Open,
-    };
+        Some(state) => incident.state = state,
+        None => apply_mutes(connection, incident)?,
+    }
     incident.close_reason = close_reason.filter(|_| incident.state == IncidentState::Closed);
     Ok(())
 }
 
-const SELECT_ALERTS: &str = "SELECT document, id FROM alerts
+pub const SELECT_ALERTS: &str = "SELECT document, id FROM alerts
     WHERE incident = ? AND withdrawn_sequence = 0 ORDER BY sequence";
 
 /// Whether any listed alert of `incident` has `flag`.
@@ -138,34 +133,42 @@ pub fn has_flagged_alert(
     Ok(false)
 }
 
-/// An incident's last close, with its unmuted alerts.
+/// What an incident was last closed by: a user, or a mute that has ended.
 pub struct Close {
     pub time: Timestamp,
     /// The latest closed alert of the highest level. It represents the incident in a message.
     pub main_sequence: i64,
-    /// The alerts that have joined since.
+    /// The alerts that have joined since, other than muted and retroactive ones.
     pub later_alerts: Vec<Alert>,
 }
 
-/// Returns `None` if `incident` has never been closed, or if all its closed alerts are muted.
+/// Returns `None` if `incident` has never been closed, or if all its closed alerts are still muted.
 pub fn find_last_close(connection: &Connection, incident: &Incident) -> Result<Option<Close>> {
     let annotations = list_annotations(connection, incident.id)?;
+    let mutes = list_entity_mutes(connection, &incident.entity)?;
     let scope = merge_scopes(&annotations);
-    let is_close = |annotation: &&Annotation| {
-        matches!(annotation.action, Action::SetState { scope: Some(_), .. })
-    };
-    let time = annotations.iter().rfind(is_close).map(|close| close.time);
+    let mut time = find_close_time(&annotations);
     let (mut main, mut later_alerts) = (None, Vec::new());
-    let mut select = connection.prepare_cached("SELECT document FROM alerts WHERE incident = ? AND withdrawn_sequence = 0 AND is_forwarded")?;
-    for stored in select.query_map([incident.id], get_document)? {
-        let StoredAlert {
-            sequence, alert, ..
-        } = stored?;
-        if scope.alert_ids.contains(&alert.id) {
+    let mut select = connection.prepare_cached(
+        "SELECT document, is_forwarded FROM alerts WHERE incident = ? AND withdrawn_sequence = 0",
+    )?;
+    for row in select.query_map([incident.id], |row| Ok((get_document(row)?, row.get(1)?)))? {
+        let (stored, is_forwarded): (StoredAlert, bool) = row?;
+        let (alert, is_closed) = (&stored.alert, scope.alert_ids.contains(&stored.alert.id));
+        if is_forwarded && !is_closed {
+            later_alerts.extend((!stored.alert.retroactive).then_some(stored.alert));
+            continue;
+        }
+        let mute_end = find_outlasted_end(&mutes, alert, incident);
+        if is_forwarded || mute_end.is_some() {
+            time = time.max(mute_end.filter(|_| !is_closed));
             let rank = get_level_rank(&alert.level);
-            main = main.max(Some((rank, alert.event_time, alert.id, sequence)));
-        } else {
-            later_alerts.push(alert);
+            main = main.max(Some((
+                rank,
+                alert.event_time,
+                stored.alert.id,
+                stored.sequence,
+            )));
         }
     }
     Ok(time.zip(main).map(|(time, (.., main_sequence))| Close {
@@ -175,30 +178,84 @@ pub fn find_last_close(connection: &Connection, incident: &Incident) -> Result<O
     }))
 }
 
-fn are_all_alerts_muted(connection: &Connection, incident: &Incident) -> Result<bool> {
-    let mutes = list_entity_mutes(connection, &incident.entity)?;
-    if mutes.is_empty() {
-        return Ok(false);
-    }
-    let mut select = connection.prepare_cached(SELECT_ALERTS)?;
-    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
-        if !is_muted(&mutes, &stored?.alert) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+fn find_close_time(annotations: &[Annotation]) -> Option<Timestamp> {
+    let is_close = |annotation: &&Annotation| {
+        matches!(annotation.action, Action::SetState { scope: Some(_), .. })
+    };
+    annotations.iter().rfind(is_close).map(|close| close.time)
 }
 
-/// Names an alert, site or detection rule of `incident` that is outside `scope`. A muted or
-/// retroactive alert is no reason, and neither is its evidence, unless that is `previous_reason`.
-fn find_reopen_reason(
+/// Returns the latest `event_time` of the alerts of `incident`.
+pub fn find_last_alert_time(connection: &Connection, incident: &Incident) -> Result<Timestamp> {
+    (connection.prepare_cached("SELECT document FROM alerts WHERE incident = ?")?)
+        .query_map([incident.id], get_document::<StoredAlert>)?
+        .try_fold(incident.first_event_time, |time, stored| {
+            Ok(time.max(stored?.alert.event_time))
+        })
+}
+
+fn describe_ended_mute(mutes: &[Annotation], alert: &Alert, incident: &Incident) -> Option<String> {
+    find_outlasted_end(mutes, alert, incident)
+        .map(|_| format!("events after the end of the mute of rule {}", alert.rule))
+}
+
+/// Sets the state of `incident`, which no user has chosen.
+fn apply_mutes(connection: &Connection, incident: &mut Incident) -> Result<()> {
+    incident.state = IncidentState::Open;
+    let mutes = list_entity_mutes(connection, &incident.entity)?;
+    if mutes.is_empty() {
+        return Ok(());
+    }
+    let mut reopen_reason = None;
+    let mut select = connection.prepare_cached(SELECT_ALERTS)?;
+    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
+        let stored = stored?;
+        if !is_episode_muted(&mutes, &stored) {
+            return Ok(());
+        }
+        reopen_reason =
+            reopen_reason.or_else(|| describe_ended_mute(&mutes, &stored.alert, incident));
+    }
+    if reopen_reason.is_none() {
+        (incident.state, incident.muted) = (IncidentState::Closed, true);
+    }
+    incident.reopen_reason = reopen_reason;
+    Ok(())
+}
+
+/// Stores the `reopen_reason` of `incident` as an annotation, unless it is among `recorded_reasons`.
+fn record_reopening(
     connection: &Connection,
     incident: &Incident,
-    previous_reason: Option<String>,
+    recorded_reasons: &BTreeSet<String>,
+) -> Result<()> {
+    let Some(reason) =
+        (incident.reopen_reason.clone()).filter(|reason| !recorded_reasons.contains(reason))
+    else {
+        return Ok(());
+    };
+    let annotation = Annotation {
+        alert_id: find_anchor(connection, incident)?,
+        time: read_clock(),
+        user: CONSOLE_USER.to_owned(),
+        vessel: None,
+        action: Action::Reopen { reason },
+    };
+    insert_row(
+        connection,
+        &annotation,
+        Json(&annotation).encode()?.as_bytes(),
+        false,
+    )
+}
+
+/// Names an alert of `incident` that is outside `scope`. A retroactive alert is no reason, nor a muted one
+/// until the mute ends. Their evidence is added to `scope`.
+fn find_new_alert(
+    connection: &Connection,
+    incident: &Incident,
     scope: &mut CloseScope,
 ) -> Result<Option<String>> {
-    let previous_reason = previous_reason
-        .filter(|previous| iter_new_activity(incident, scope).any(|reason| reason == *previous));
     let mutes = list_entity_mutes(connection, &incident.entity)?;
     let mut select = connection.prepare_cached(SELECT_ALERTS)?;
     let mut rows = select.query([incident.id])?;
@@ -206,22 +263,35 @@ fn find_reopen_reason(
         if scope.alert_ids.contains(row.get_ref(1)?.as_str()?) {
             continue;
         }
-        let alert = get_document::<StoredAlert>(row)?.alert;
-        if !alert.retroactive && !is_muted(&mutes, &alert) {
-            return Ok(Some(format!("new alert of rule {}", alert.rule)));
+        let stored = get_document::<StoredAlert>(row)?;
+        let reason = match is_episode_muted(&mutes, &stored) {
+            true => describe_ended_mute(&mutes, &stored.alert, incident),
+            false => Some(format!("new alert of rule {}", stored.alert.rule)),
+        };
+        if reason.is_some() && !stored.alert.retroactive {
+            return Ok(reason);
         }
-        for item in alert.evidence {
+        for item in stored.alert.evidence {
+            let targets = list_targets(&item.site, &item.host, &item.fields).into_iter();
+            let targets = targets.map(|(target, _)| target);
+            // A failure against a target does not cover a later success.
+            let targets =
+                targets.filter(|target| incident.successes.get(target) <= Some(&item.time));
+            scope.successes.get_or_insert_default().extend(targets);
             let rules = item.list_matches().into_iter().map(|item| item.rule);
             scope.detection_rules.extend(rules);
             scope.sites.insert(item.site);
         }
     }
-    Ok(previous_reason.or_else(|| iter_new_activity(incident, scope).next()))
+    Ok(None)
 }
 
-/// Describes each site and detection rule of the events of `incident` that is outside `scope`.
+/// Describes each site, detection rule and success of the events of `incident` that is outside `scope`.
 fn iter_new_activity(incident: &Incident, scope: &CloseScope) -> impl Iterator<Item = String> {
-    incident.activity.iter().flat_map(move |(site, activity)| {
+    let successes = incident.successes.iter().filter(|(target, time)| {
+        **time >= scope.since && !scope.successes.iter().any(|known| known.contains(*target))
+    });
+    let reasons = incident.activity.iter().flat_map(move |(site, activity)| {
         let recent = (activity.last_event_times.iter()).filter(|(_, time)| **time >= scope.since);
         recent.filter_map(move |(rule, _)| {
             if !scope.sites.contains(site) {
@@ -231,7 +301,8 @@ fn iter_new_activity(incident: &Incident, scope: &CloseScope) -> impl Iterator<I
             (!scope.detection_rules.contains(rule) && !scope.detection_rules.contains(original))
                 .then(|| format!("new detection rule {rule} in {site}"))
         })
-    })
+    });
+    reasons.chain(successes.map(|(target, _)| format!("success against new {target}")))
 }
 
 /// Returns the actions that set the state of `incident`. Closing a large one takes several.
@@ -262,17 +333,19 @@ pub fn build_state_actions(
     }
     let mut detection_rules = incident.detection_rules.clone();
     detection_rules.extend(incident.original_detection_rules.values().cloned());
-    // Earlier closes expire with their alerts, so each close repeats the alerts, sites and rules.
-    let mut lists =
-        [&alert_ids, &incident.sites, &detection_rules].map(|list| list.iter().cloned().peekable());
+    // Earlier closes expire with their alerts, so each close repeats all lists.
+    let successes = BTreeSet::from_iter(incident.successes.keys().cloned());
+    let mut lists = [&alert_ids, &incident.sites, &detection_rules, &successes]
+        .map(|list| list.iter().cloned().peekable());
     let mut actions = Vec::new();
     while actions.is_empty() || lists.iter_mut().any(|list| list.peek().is_some()) {
-        let [alert_ids, sites, detection_rules] =
+        let [alert_ids, sites, detection_rules, successes] =
             (lists.each_mut()).map(|list| list.take(MAX_SCOPE_LIST_LENGTH).collect());
         actions.push(build_action(Some(CloseScope {
             alert_ids,
             sites,
             detection_rules,
+            successes: Some(successes),
             since,
             event_count: Some(incident.event_count),
         })));

@@ -9,9 +9,10 @@ use super::annotations::{list_entity_mutes, load_source_marks};
 use super::chains::insert_links;
 use super::columns::{Document, Postcard, get_document};
 use super::deliveries::find_attempted_alert;
-use super::incident_updates::{choose_incident_id, merge_incident, update_incident};
+use super::incident_updates::{choose_incident_id, derive_triage, merge_incident, update_incident};
 use super::incidents::find_neighbors;
 use super::metadata::get_last_sequence;
+use super::mutes::is_episode_muted;
 use super::quarantine::{find_reason, insert_entry, mark_accepted, may_be_unlisted};
 use super::requeue::requeue_alert;
 use super::{AlertStoreOptions, StoredAlert, coverage, findings, listings, requeue, triage};
@@ -36,7 +37,7 @@ pub fn store_verdicts(
         Some(_) => coverage::select_covered(transaction, positions)?,
         None => Coverage::default(),
     };
-    let mut final_positions = Vec::new();
+    let (mut final_positions, mut changed_sequences) = (Vec::new(), Vec::new());
     for verdict in verdicts {
         let mut is_final = verdict.outcome.is_final();
         let locate_proof = |proof: &[u8]| match options.stores_proofs {
@@ -70,7 +71,13 @@ pub fn store_verdicts(
                 {
                     is_final = true;
                 } else {
-                    store_alert(transaction, verdict, alert, proof, existing)?;
+                    changed_sequences.extend(store_alert(
+                        transaction,
+                        verdict,
+                        alert,
+                        proof,
+                        existing,
+                    )?);
                 }
                 if is_final {
                     mark_accepted(transaction, verdict.position)?;
@@ -107,6 +114,7 @@ pub fn store_verdicts(
         }
         final_positions.extend(is_final.then_some(verdict.position));
     }
+    derive_triage(transaction, changed_sequences)?;
     coverage::insert_positions(transaction, final_positions.into_iter())
 }
 
@@ -154,38 +162,37 @@ fn store_finding(
     }
 }
 
-/// Inserts `alert`, or updates the `existing` alert of its episode.
+/// Inserts `alert`, or updates the `existing` alert of its episode. Returns the alert's sequence if the triage
+/// state of its incident must be derived.
 fn store_alert(
     transaction: &Connection,
     verdict: &PendingVerdict,
     alert: &Alert,
     proof: ProofLocation,
     existing: Option<StoredAlert>,
-) -> Result<()> {
+) -> Result<Option<i64>> {
     let (sequence, received_at) = match &existing {
         Some(existing) if rank_verdict(&existing.alert) >= rank_verdict(alert) => {
             if is_revoked_since(alert, &existing.alert) {
-                mark_revoked(transaction, existing.clone())?;
+                return mark_revoked(transaction, existing.clone()).map(|()| None);
             }
-            return Ok(());
+            return record_first_decision(transaction, existing, alert);
         }
         Some(existing) => (existing.sequence, existing.received_at),
         None => (get_last_sequence(transaction)? + 1, verdict.received_at),
     };
     let mut stored = StoredAlert::new(sequence, clamp_values(alert.clone()), received_at);
     load_source_marks(transaction, &mut stored)?;
-    if existing.is_none() {
-        let unverified_position = (!alert.verified).then_some(verdict.position);
-        return insert_alert(
-            transaction,
-            &AlertRow {
-                stored,
-                proof,
-                unverified_position,
-            },
-        )
-        .map(drop);
-    }
+    let Some(existing) = existing else {
+        let row = AlertRow {
+            stored,
+            proof,
+            unverified_position: (!alert.verified).then_some(verdict.position),
+        };
+        return Ok(insert_alert_row(transaction, &row)?.then_some(sequence));
+    };
+    stored.first_detected_at = Some(existing.get_first_decision())
+        .filter(|time| existing.alert.verified && *time < stored.alert.detected_at);
     transaction.execute(
         "UPDATE alerts SET unverified_position = NULL, document = ?, proof = ? WHERE sequence = ?",
         params![Document(&stored), proof.encode()?, sequence],
@@ -193,10 +200,45 @@ fn store_alert(
     insert_links(transaction, sequence, alert)?;
     requeue::requeue_alert(transaction, sequence)?;
     merge_changed_alert(transaction, &stored)?;
-    if !alert.retroactive && existing.is_some_and(|existing| existing.alert.retroactive) {
+    reapply_mutes(transaction, &existing, &stored)?;
+    if !alert.retroactive && existing.alert.retroactive {
         remove_flag(transaction, &stored, AlertFlag::Retroactive)?;
     }
-    Ok(())
+    Ok(Some(sequence))
+}
+
+/// Records the date of `alert` if it is the earliest verified verdict of the episode of `existing`. Returns
+/// the sequence of `existing` if that changes whether it is muted.
+fn record_first_decision(
+    transaction: &Connection,
+    existing: &StoredAlert,
+    alert: &Alert,
+) -> Result<Option<i64>> {
+    let detected_at = clamp_time(alert.detected_at.0);
+    if !alert.verified || detected_at >= existing.get_first_decision() {
+        return Ok(None);
+    }
+    let stored = StoredAlert {
+        first_detected_at: Some(detected_at),
+        ..existing.clone()
+    };
+    write_document(transaction, &stored)?;
+    Ok(reapply_mutes(transaction, existing, &stored)?.then_some(stored.sequence))
+}
+
+/// Updates `is_forwarded` and returns true if the mutes cover only one of two versions of an alert.
+fn reapply_mutes(
+    transaction: &Connection,
+    former: &StoredAlert,
+    stored: &StoredAlert,
+) -> Result<bool> {
+    let mutes = list_entity_mutes(transaction, &stored.alert.entity)?;
+    let is_muted = is_episode_muted(&mutes, stored);
+    let has_changed = is_muted != is_episode_muted(&mutes, former);
+    if has_changed {
+        requeue::set_forwarded(transaction, stored.sequence, !is_muted)?;
+    }
+    Ok(has_changed)
 }
 
 /// Removes `flag` from the incident of `stored`, unless one of its alerts has it.
@@ -236,14 +278,19 @@ fn mark_revoked(transaction: &Connection, mut stored: StoredAlert) -> Result<()>
 
 /// Replaces the document of the listed alert `stored`, and updates its incident.
 pub fn update_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
-    transaction.execute(
-        "UPDATE alerts SET document = ? WHERE sequence = ?",
-        params![Document(stored), stored.sequence],
-    )?;
-    merge_changed_alert(transaction, stored)
+    write_document(transaction, stored)?;
+    merge_changed_alert(transaction, stored)?;
+    derive_triage(transaction, [stored.sequence])
 }
 
-/// Updates the incident that already holds `stored`.
+fn write_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
+    transaction
+        .prepare_cached("UPDATE alerts SET document = ? WHERE sequence = ?")?
+        .execute(params![Document(stored), stored.sequence])
+        .map(drop)
+}
+
+/// Updates the incident that already holds `stored`, except for its triage state.
 fn merge_changed_alert(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
     let mut incident = Incident {
         alert_count: 0,
@@ -256,6 +303,13 @@ fn merge_changed_alert(transaction: &Connection, stored: &StoredAlert) -> Result
 
 /// Adds `row` to the alerts and to its incident. Returns false if its sequence or id is in use.
 pub fn insert_alert(transaction: &Connection, row: &AlertRow) -> Result<bool> {
+    let is_inserted = insert_alert_row(transaction, row)?;
+    derive_triage(transaction, is_inserted.then_some(row.stored.sequence))?;
+    Ok(is_inserted)
+}
+
+/// Like [`insert_alert`], without deriving the triage state.
+fn insert_alert_row(transaction: &Connection, row: &AlertRow) -> Result<bool> {
     let StoredAlert {
         sequence,
         alert,
@@ -265,7 +319,8 @@ pub fn insert_alert(transaction: &Connection, row: &AlertRow) -> Result<bool> {
     let mut incident = Incident::from_alert(&row.stored);
     let neighbors = find_neighbors(transaction, &incident)?;
     incident.id = choose_incident_id(transaction, &row.stored, &neighbors)?;
-    let is_forwarded = !triage::is_muted(&list_entity_mutes(transaction, &alert.entity)?, alert);
+    let is_forwarded =
+        !is_episode_muted(&list_entity_mutes(transaction, &alert.entity)?, &row.stored);
     let row_count = transaction
         .prepare_cached(
             "INSERT OR IGNORE INTO alerts VALUES (?1, ?2, ?1 * ?3, ?7, ?8, ?4, ?5, ?6)",

@@ -152,8 +152,9 @@ async fn schema_version_2_keeps_ids_and_output_progress_and_lists_each_event_onc
 async fn upgrade_twice(state: &str) -> ([tempfile::TempDir; 2], TestServer) {
     let directories = [(); 2].map(|()| copy_store(Path::new(FIXTURE_DIRECTORY)));
     let first = TestServer::start(directories[0].path(), AlertStoreOptions::for_console()).await;
+    let last_sequence = first.get_incident(1).await["incident"]["last_sequence"].as_i64();
     for state in ["open", "closed"] {
-        assert_eq!(first.put_state(1, state, 2).await, 200);
+        assert_eq!(first.put_state(1, state, last_sequence.unwrap()).await, 200);
     }
     let history = first.get_incident(1).await["history"].take();
     let closed_at: Timestamp = serde_json::from_value(history[2]["time"].clone()).unwrap();

@@ -10,6 +10,7 @@ mod mesh_view;
 mod migration;
 mod outputs;
 mod read_errors;
+mod reopening;
 mod sharing;
 mod triage;
 mod unchecked_pages;

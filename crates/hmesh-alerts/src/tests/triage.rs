@@ -670,7 +670,10 @@ async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_receiv
         for window in 1..=last_window {
             submit_alert(&first.store, window, build_alert("a", window as i64));
         }
-        assert_eq!(first.put_state(1, "acknowledged", 3).await, 200);
+        assert_eq!(
+            first.put_state(1, "acknowledged", last_window as i64).await,
+            200
+        );
         let payloads = first.store.read(annotations::list_unlogged).await.unwrap();
         let acknowledgement: Annotation = serde_json::from_slice(&payloads[0]).unwrap();
         for window in 1..=4 {

@@ -20,6 +20,7 @@
  * @typedef {"open" | "acknowledged" | "closed"} IncidentState
  * @typedef {{id: number, last_sequence: number, state: IncidentState, level: string, title: string,
  *   entity: Record<string, string>, alert_count: number, first_event_time: string,
+ *   scope_revision: number, reopened_at?: string,
  *   last_event_time: string, sites: string[], tags: string[], stable_id: string,
  *   assignee: string | null, close_reason: string | null, reopen_reason: string | null,
  *   muted: boolean, flags: string[], rules: string[], sources: string[], hosts: string[],

@@ -179,10 +179,13 @@ export class DetailPane {
     if (!this.#detail && !row) await this.refresh();
     const reasonInput = this.#detail && state === "closed" ? getInput("close-reason") : undefined;
     this.#knownIncident = row;
+    const seen = this.#detail?.incident ?? row;
     const body = {
       state,
       reason: reasonInput?.value,
-      last_sequence: (this.#detail?.incident ?? row)?.last_sequence,
+      last_sequence: seen?.last_sequence,
+      alert_count: seen?.alert_count,
+      scope_revision: seen?.scope_revision,
     };
     return this.#sendChange(STATE_BUTTONS[state], "state", body);
   }

@@ -26,7 +26,7 @@ export class ListPane {
   #rows = [];
   /** @type {Incident[]} */
   #latest = [];
-  /** The `last_sequence` that each checked incident had when it was checked, by `stable_id`. */
+  /** Each checked incident as it was when it was checked, by `stable_id`. */
   #checkedIds = new Map();
   #selectedId = "";
   /** @type {Map<string, Incident>} What the incident panes have read or changed since `#rows` was listed. */
@@ -57,7 +57,7 @@ export class ListPane {
     getElement("bulk-close").onclick = () => this.#closeChecked();
     getElement("select-all").onclick = () => {
       this.#checkedIds = new Map(
-        this.#checkedIds.size ? [] : this.#rows.map((row) => [row.stable_id, row.last_sequence]),
+        this.#checkedIds.size ? [] : this.#rows.map((row) => [row.stable_id, row]),
       );
       this.#render();
     };
@@ -202,7 +202,12 @@ export class ListPane {
   }
 
   async #closeChecked() {
-    const incidents = [...this.#checkedIds].map(([id, last_sequence]) => ({ id, last_sequence }));
+    const incidents = [...this.#checkedIds].map(([id, seen]) => ({
+      id,
+      last_sequence: seen.last_sequence,
+      alert_count: seen.alert_count,
+      scope_revision: seen.scope_revision,
+    }));
     try {
       const body = { incidents, reason: getInput("bulk-reason").value };
       const { refused } = await (
@@ -211,7 +216,7 @@ export class ListPane {
       this.startPolling();
       if (refused.length)
         getElement("list-error").textContent =
-          `${formatCount(refused.length, "incident")} gained an alert meanwhile, and stayed open.`;
+          `${formatCount(refused.length, "incident")} gained an alert or new activity meanwhile, and stayed open.`;
     } catch (error) {
       getElement("list-error").textContent = `Close failed: ${describeError(error)}`;
     }
@@ -270,7 +275,7 @@ export class ListPane {
     });
     checkbox.onchange = () => {
       const shown = this.#rows.find((row) => row.stable_id === id) ?? incident;
-      if (!this.#checkedIds.delete(id)) this.#checkedIds.set(id, shown.last_sequence);
+      if (!this.#checkedIds.delete(id)) this.#checkedIds.set(id, shown);
       this.#render();
     };
     // One row is a tab stop, so that Tab leads on to the incident.

@@ -123,6 +123,19 @@ export function renderTriage({ incident, history, mutes }, allUsers, sendChange)
       createElement("span", { class: "text" }, describeAction(item)),
     ),
   );
+  if (incident.reopened_at) {
+    const reason = incident.reopen_reason ? `: ${incident.reopen_reason}` : "";
+    const reopenedAt = incident.reopened_at;
+    rows.splice(
+      history.filter((item) => Date.parse(item.time) <= Date.parse(reopenedAt)).length,
+      0,
+      createRow(
+        formatTime(reopenedAt),
+        "hmesh",
+        createElement("span", { class: "text" }, `reopened${reason}`),
+      ),
+    );
+  }
   return createCard(
     "Notes and history",
     [canTriage(allUsers) && assignee],

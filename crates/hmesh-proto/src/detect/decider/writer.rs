@@ -94,7 +94,10 @@ impl Decider {
             key: episode.key.clone(),
             time_ms: witness.time_ms,
             score: witness.score,
-            detected_ms: context.unix_ms,
+            // By a slow clock, the decision could precede a mute or its end.
+            detected_ms: context
+                .unix_ms
+                .saturating_sub(context.clock_error_ms.min(0)),
             fact_count: witness.facts.len() as u64,
             oldest_ms: (facts.map(|fact| fact.contribution.time_ms))
                 .fold(witness.time_ms, i64::min),

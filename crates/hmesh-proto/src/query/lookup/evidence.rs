@@ -272,6 +272,8 @@ impl EvidenceJob {
             .or_insert(key.time_ms);
         *last_ms = key.time_ms.max(*last_ms);
         self.evidence.is_partial |= position.log.stream == Stream::Flood;
+        // No fact shows the account of a login, so each gets a sample.
+        let is_success = context.rules.pack().is_success_rule(&detection_rule);
         let sample_count = self
             .sample_counts_by_rule
             .entry(detection_rule)
@@ -279,7 +281,7 @@ impl EvidenceJob {
         if self.samples.len() < MAX_SAMPLES || *sample_count < MIN_SAMPLES_PER_RULE {
             let pattern = hmesh_correlate::Contribution {
                 time_ms: 0,
-                fingerprint: 0,
+                fingerprint: u32::from(is_success) * contribution.fingerprint,
                 key: Key::default(),
                 ..contribution.clone()
             };

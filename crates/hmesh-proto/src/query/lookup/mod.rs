@@ -293,7 +293,12 @@ impl Lookups {
                     .or_insert_with(|| ChangeTable::new(context.clock_ms));
                 // The request may have been in transit for up to its timeout.
                 let age_ms = age_ms.saturating_add(REQUEST_TIMEOUT_MS);
-                key_hashes.retain(|hash| table.get_age_ms(*hash, context.clock_ms) <= age_ms);
+                let requester = self
+                    .pending
+                    .get(&request)
+                    .and_then(|pending| pending.requester);
+                let link = requester.map(|(connection, _)| connection);
+                table.retain_changed(&mut key_hashes, link, age_ms, context.clock_ms);
                 return self.finish_request(
                     context,
                     request,
