@@ -36,10 +36,6 @@ impl<T: Clone> KeyMap<T> {
     pub fn get(&self, hash: u64) -> Option<T> {
         self.0.lock().get(&hash).cloned()
     }
-
-    pub fn remove(&self, hash: u64) {
-        self.0.lock().remove(&hash);
-    }
 }
 
 /// A bounded set of tuples of strings.
@@ -112,7 +108,7 @@ pub struct SharedHistory {
     pub(crate) sshd_hosts: Arc<KeySet>,
     /// The hosts on which a failure of sudo has been counted from PAM's line.
     pub(crate) sudo_pam_hosts: KeySet,
-    pub(crate) service_logins: ServiceLogins,
+    pub(crate) service_logins: Arc<ServiceLogins>,
     /// The files and tags that have had an entry of nginx's error log.
     pub(crate) error_logs: KeySet,
     pub(crate) zeek_headers: Mutex<zeek::SharedHeaders>,
@@ -126,7 +122,7 @@ impl SharedHistory {
             legacy_pam_hosts: self.legacy_pam_hosts.clone(),
             sshd_hosts: self.sshd_hosts.clone(),
             error_logs: self.error_logs.clone(),
-            service_logins: self.service_logins.create_preview(),
+            service_logins: Arc::new(self.service_logins.create_preview()),
             ..Self::default()
         }
     }
@@ -135,7 +131,7 @@ impl SharedHistory {
     /// only what is known of services that log to another file than PAM.
     pub fn create_file_history(&self) -> Self {
         Self {
-            service_logins: self.service_logins.create_file_history(),
+            service_logins: self.service_logins.clone(),
             ..Self::default()
         }
     }

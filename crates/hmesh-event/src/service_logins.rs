@@ -1,28 +1,35 @@
 //! Counts once an attempt that both PAM and its service log.
 //!
 //! A PAM module can fail before another module or database accepts the password, so only the service
-//! knows the outcome. But its log may not be collected. So PAM's line counts until the host has logged
-//! a successful login of the service, and the service's line from then on.
+//! knows the outcome. But its log may not be collected. So PAM's line counts until the node has read a
+//! line of that host's service, and the service's line from then on. The two are often in different
+//! files, so all inputs of a node share this state.
 
 use std::sync::Arc;
 
-use crate::fingerprint::combine_hash;
+use crate::fingerprint::{Content, combine_hash};
 use crate::history::{KeyMap, KeySet, hash_key};
 use crate::record::{Record, SOURCE};
 
 /// The line with the outcome follows PAM's within this time, which covers the delay after a failure.
 const MAX_OUTCOME_DELAY_S: i64 = 10;
+/// Dovecot logs the failures of a connection at its end, which it forces after 180 s.
+const MAX_SUMMARY_DELAY_S: i64 = 200;
 const MAX_USER_NAME_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct ServiceLogins {
     /// `[host, service]` for each service whose own lines are known to arrive.
     reporting_services: Arc<KeySet>,
-    /// By `[host, service, address]`, the failures that were counted from PAM's lines, and that no line
+    /// The hashes of `[host, service, address]` that `counted_failures` may have.
+    counted_clients: KeyMap<()>,
+    /// By such a hash and the second, the failures that were counted from PAM's lines, and that no line
     /// of the service has restated yet.
     counted_failures: KeyMap<u32>,
+    /// How many of those each line of a service has restated, in case it is read again.
+    restated_counts: KeyMap<u32>,
     /// The address and the user of each PAM failure that is left to a later line, which may lack them.
-    deferred_failures: Arc<KeyMap<[Box<str>; 2]>>,
+    deferred_failures: KeyMap<[Box<str>; 2]>,
 }
 
 fn get_second(record: &Record<'_>) -> i64 {
@@ -35,14 +42,6 @@ impl ServiceLogins {
         Self {
             reporting_services: self.reporting_services.clone(),
             ..Self::default()
-        }
-    }
-
-    /// See [`crate::SharedHistory::create_file_history`].
-    pub fn create_file_history(&self) -> Self {
-        Self {
-            deferred_failures: self.deferred_failures.clone(),
-            ..self.create_preview()
         }
     }
 
@@ -60,7 +59,9 @@ impl ServiceLogins {
             .iter()
             .filter(|_| !address.is_empty())
         {
-            let key = hash_key(&[record.host, service, address]);
+            let hash = hash_key(&[record.host, service, address]);
+            self.counted_clients.insert(hash, ());
+            let key = combine_hash(hash, get_second(record).cast_unsigned());
             let count = self.counted_failures.get(key).unwrap_or(0);
             (self.counted_failures).insert(key, count.saturating_add(record.repeat_count));
         }
@@ -94,28 +95,33 @@ impl ServiceLogins {
         Some(client.map(|text| &*record.arena.alloc_str(&text)))
     }
 
-    /// Records the successful login at `service` in `record`.
-    pub fn add_success(&self, service: &str, record: &Record<'_>) {
+    /// Records the line of `service` in `record`, which states the outcome of `attempt_count` attempts.
+    /// Returns how many of those have counted as PAM's failures.
+    pub fn add_outcome(&self, service: &str, attempt_count: u32, record: &Record<'_>) -> u32 {
         self.reporting_services.insert(&[record.host, service]);
-        (self.counted_failures).remove(hash_key(&[record.host, service, record.get(SOURCE.ip)]));
-    }
-
-    /// Returns how many of the `failure_count` failures that `service` logs in `record` PAM's lines have counted.
-    pub fn take_counted_failures(
-        &self,
-        service: &str,
-        failure_count: u32,
-        record: &Record<'_>,
-    ) -> u32 {
-        let key = hash_key(&[record.host, service, record.get(SOURCE.ip)]);
-        let Some(count) = self.counted_failures.get(key) else {
+        let hash = hash_key(&[record.host, service, record.get(SOURCE.ip)]);
+        if self.counted_clients.get(hash).is_none() {
             return 0;
-        };
-        (self.counted_failures).insert(key, count.saturating_sub(failure_count));
-        match self.reporting_services.contains(&[record.host, service]) {
-            true => count.min(failure_count),
-            // PAM's lines count, also if this line is sent again.
-            false => failure_count,
         }
+        let last_s = get_second(record);
+        let content_hash = record.content.map_or(0, Content::compute_hash);
+        let line_key = combine_hash(hash ^ content_hash, last_s.cast_unsigned());
+        if let Some(count) = self.restated_counts.get(line_key) {
+            return count.min(attempt_count);
+        }
+        let mut restated_count = 0;
+        // Two programs may date their lines in either order.
+        for second in last_s - MAX_SUMMARY_DELAY_S..=last_s + 1 {
+            let key = combine_hash(hash, second.cast_unsigned());
+            if let Some(count) = self.counted_failures.get(key) {
+                let taken_count = count.min(attempt_count - restated_count);
+                self.counted_failures.insert(key, count - taken_count);
+                restated_count += taken_count;
+            }
+        }
+        if restated_count > 0 {
+            self.restated_counts.insert(line_key, restated_count);
+        }
+        restated_count
     }
 }

@@ -11,6 +11,7 @@ pub(crate) mod dns;
 mod dropbear;
 mod envelope;
 pub(crate) mod error_log;
+mod false_tag;
 mod fortigate;
 mod packet_filter;
 pub(crate) mod pam;
@@ -198,6 +199,9 @@ fn normalize_header<'a>(header: &mut Header<'a>, record: &mut Record<'a>) {
         header.message =
             bumpalo::format!(in record.arena, "{}{}{}", program, separator, header.message)
                 .into_bump_str();
+    } else if let Some(message) = false_tag::restore_message(header, record) {
+        record.text_without_tag = Some(header.message);
+        (header.program, header.message) = ("", message);
     }
     let message = skip_prefix(header.message, "\u{feff}").trim_ascii_start();
     // Solaris starts each message with `[ID 800047 auth.notice] `.

@@ -201,10 +201,9 @@ fn compare_with_pam<'a>(
     let logins = &record.history.shared.service_logins;
     for service in services {
         if kind == Some(EventKind::LoginSuccess) {
-            logins.add_success(service, record);
+            logins.add_outcome(service, 1, record);
         } else if kind == Some(EventKind::LoginFailure) {
-            record.repeat_count -=
-                logins.take_counted_failures(service, record.repeat_count, record);
+            record.repeat_count -= logins.add_outcome(service, record.repeat_count, record);
             if record.get("user.name").is_empty()
                 && let Some([_, user]) =
                     logins.find_deferred_failure(service, record.get(SOURCE.ip), record)

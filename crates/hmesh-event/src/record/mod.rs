@@ -51,6 +51,8 @@ pub(crate) struct Record<'a> {
     pub is_dated_by_parser: Option<bool>,
     /// See [`crate::Event::iter_former_identities`].
     pub former_dating: Option<FormerDating<'a>>,
+    /// If the message's first word arrived as its tag, the rest, which identified it in release 0.3.3.
+    pub text_without_tag: Option<&'a str>,
     /// The syslog tag before the JSON object that the record holds.
     pub tag: &'a str,
     /// How many headers and envelopes have been removed from the line.
@@ -105,6 +107,7 @@ impl<'a> Record<'a> {
             pack_parsers: None,
             is_dated_by_parser: None,
             former_dating: None,
+            text_without_tag: None,
             tag: "",
             now_ms,
             time_parser,
@@ -163,7 +166,13 @@ impl<'a> Record<'a> {
             time_ms: 0,
             content: Some(Content::from_field("", line, self.arena)),
         };
+        let find_untagged = || {
+            let (time_ms, text) = (self.time_ms?, self.text_without_tag?);
+            let content = Some(Content::Message { text, pid: "" });
+            Some(FormerDating { time_ms, content })
+        };
         (self.former_dating.filter(is_changed))
+            .or_else(find_untagged)
             .or_else(find_uncorrected)
             .or(self.former_dating)
             .or_else(|| (self.is_dated_by_parser == Some(true)).then(build_undated))

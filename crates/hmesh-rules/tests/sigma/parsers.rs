@@ -315,6 +315,52 @@ fn a_line_with_its_own_time_is_one_event_on_every_path() {
     }
 }
 
+/// The relayed forms are those of rsyslog 8.2302, with `RSYSLOG_SyslogProtocol23Format`.
+#[test]
+fn a_line_whose_first_word_a_relay_has_made_its_tag_is_the_same_event() {
+    let packet = "input: in:ether1 out:(unknown 0), proto UDP, 192.0.2.7:4->10.0.0.1:5, len 40";
+    let columns = "09:00:00,01,TRAFFIC,deny,2561,2027/01/08 09:00:00,192.0.2.7,10.0.0.1";
+    let snare = "Jan 08 09:00:00 2027#0114771#011P#011N/A#011N/A#011Failure Audit#011DC1#011K#011#011\
+        Account Information:  Account Name:  a Service Information:  Service Name: b Client Address: 192.0.2.7 \
+        Client Port: 4 Failure Code: 0x18";
+    let snare_tag = "MSWinEventLog#0113#011Security#0119#011Fri";
+    let sasl = "warning: a[192.0.2.7]: SASL LOGIN authentication failed: x";
+    let failure = "failure for user a from 192.0.2.7 via ssh";
+    let mut parser = create_parser(get_builtin_parsers());
+    for (first_word, tag, rest) in [
+        ("postfix/submission/smtpd[7]:", "postfix 7", sasl),
+        ("1,2027/01/08", "1,2027 -", columns),
+        ("1,2027/01/08", "1,2027/01/08 -", columns),
+        (snare_tag, &format!("{snare_tag} -"), snare),
+        ("login", "login -", failure),
+        ("user", "user -", "a logged in from 192.0.2.7 via ssh"),
+        (
+            "system,error",
+            "system,error -",
+            &format!("login {failure}"),
+        ),
+        ("firewall,info", "firewall,info -", packet),
+        ("DROP", "DROP -", packet),
+        ("DROP:", "DROP -", packet),
+        ("drop", "drop -", &format!("wan {packet}")),
+        (
+            "192.0.2.7",
+            "192.0.2.7 -",
+            r#"- - [08/Jan/2027:09:00:00 +0000] "GET / HTTP/1.1" 404 1"#,
+        ),
+    ] {
+        let direct = format!("<14>Jan  8 09:00:00 gate {first_word} {rest}");
+        let relayed = format!("<14>1 2027-01-08T09:00:00+00:00 gate {tag} - -  {rest}");
+        let action = parse_fields(&mut parser, &direct)["event.action"].clone();
+        let expected = json!({"source.ip": "192.0.2.7", "event.action": action});
+        assert_fields(&mut parser, &relayed, expected);
+        let identity = get_identity(&mut parser, &direct);
+        assert_eq!(get_identity(&mut parser, &relayed), identity, "{relayed}");
+    }
+    let quoted = format!("<14>1 2027-01-08T09:00:00Z web app - - - no page drop {packet}");
+    assert_fields(&mut parser, &quoted, json!({"source.ip": null}));
+}
+
 #[test]
 fn the_exports_of_one_sign_in_are_one_event() {
     let mut parser = create_parser(get_builtin_parsers());
@@ -351,6 +397,17 @@ fn a_line_with_a_new_time_or_identity_records_its_previous_one() {
             "{line}"
         );
     }
+}
+
+#[test]
+fn a_restored_first_word_leaves_a_mark_with_the_identity_of_the_rest() {
+    let mut parser = create_parser(get_builtin_parsers());
+    let rest = "login failure for user a from 192.0.2.7 via ssh";
+    let expected = get_identity(&mut parser, &format!("Jan  8 09:00:00 rt {rest}"));
+    let line = format!("<14>1 2027-01-08T09:00:00Z rt system,error - - - {rest}");
+    let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+    let former = event.iter_former_identities().next().unwrap();
+    assert_eq!((Some(former.time_ms), former.get_fingerprint(0)), expected);
 }
 
 #[test]

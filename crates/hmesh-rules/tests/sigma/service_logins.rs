@@ -1,6 +1,8 @@
 //! One attempt that both PAM and its service log.
 
-use hmesh_event::Parser;
+use std::sync::Arc;
+
+use hmesh_event::{Parser, SharedHistory};
 use hmesh_rules::get_builtin_parsers;
 
 /// 2027-01-08T10:00:00Z
@@ -40,11 +42,10 @@ fn create_parser() -> Parser {
 /// have its address and user.
 fn count_failures(parser: &mut Parser, messages: &[&str], batch_size: usize) -> u32 {
     let mut failure_count = 0;
-    for batch in messages.chunks(batch_size) {
-        let lines = batch
-            .iter()
-            .map(|text| format!("Jan  8 09:00:00 mx {text}\n"));
-        let lines = String::from_iter(lines);
+    let format_line = |(second, text)| format!("Jan  8 09:00:{second:02} mx {text}\n");
+    let lines = Vec::from_iter(messages.iter().enumerate().map(format_line));
+    for batch in lines.chunks(batch_size) {
+        let lines = batch.concat();
         parser.preview_lines(lines.as_bytes());
         for line in lines.lines() {
             let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
@@ -91,6 +92,49 @@ fn a_wrong_password_counts_once_in_any_batching_before_and_after_a_login() {
         }
         assert_eq!(count_failures(&mut create_parser(), &[pam; 3], 3), 3);
     }
+}
+
+#[test]
+fn a_wrong_password_counts_once_if_pam_and_the_service_write_to_different_files() {
+    for [pam, failure, _] in &SERVICES[..3] {
+        // Each entry is a file's index, and how many of its lines are read next.
+        for order in [
+            &[(0, 4), (1, 4)][..],
+            &[(1, 4), (0, 4)],
+            &[(0, 1), (1, 1)].repeat(4),
+        ] {
+            let node_history = SharedHistory::default();
+            let mut files = [pam, failure].map(|message| {
+                let mut parser = create_parser();
+                parser.set_shared_history(Arc::new(node_history.create_file_history()));
+                (
+                    parser,
+                    (1..).map(move |second| format!("Jan  8 09:00:0{second} mx {message}")),
+                )
+            });
+            let mut failure_count = 0;
+            for &(index, line_count) in order {
+                let (parser, lines) = &mut files[index];
+                for line in lines.take(line_count) {
+                    let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+                    failure_count += u32::from(event.get("event.outcome") == Some("failure"));
+                }
+            }
+            assert_eq!(failure_count, 4, "{failure} in the order {order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_restated_failure_that_is_sent_again_does_not_count() {
+    let messages = [DOVECOT_PAM, DOVECOT_FAILURE, DOVECOT_FAILURE];
+    let mut parser = create_parser();
+    let outcomes = messages.map(|message| {
+        let line = format!("Jan  8 09:00:00 mx {message}");
+        let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+        event.get("event.outcome").is_some()
+    });
+    assert_eq!(outcomes, [true, false, false]);
 }
 
 #[test]

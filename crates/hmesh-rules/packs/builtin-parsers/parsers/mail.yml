@@ -2,7 +2,8 @@ name: postfix
 description: SASL logins at Postfix's SMTP server.
 select: {tags: ['postfix*'], contains: [' SASL ', sasl_method=]}
 match:
-  process.name: '[^ ]*/smtpd'
+  # rsyslog cuts the tag at the slash when it converts a line to RFC 5424.
+  process.name: '[^ ]*/smtpd|[^ /]*'
   message:
     - 'warning: [^ \[]*\[(?<source.ip>[^ \]]+)\](?::(?<source.port>[0-9]+))?: SASL [^ ]+ authentication failed(?<failure>.*)'
     - '[0-9A-Za-z]+: client=[^ \[]*\[(?<source.ip>[^ \]]+)\](?::(?<source.port>[0-9]+))?, sasl_method=[^ ,]+, sasl_username=(?<user.name>[^,]*)(?<success>,.*|)'
