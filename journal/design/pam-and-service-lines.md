@@ -16,6 +16,6 @@ Only the first and the last two were built.
 
 Failures that PAM's lines have counted before the switch are subtracted from the service's lines of the next 200 s, so either file may be read first, and a replay after a restart leaves nothing that hides a later attempt. A set of clients that stay with PAM would have been simpler, but the two nodes of a redundant pair could then count different lines for ever.
 
-The switch is shared by all inputs of a node, files too, because PAM and Dovecot usually write to different files. That departs from the rule that a file gives the same events whenever it is read. It only removes one line of a pair, which those two files counted twice before.
+The switch is shared by all inputs of a node, files too, because PAM and Dovecot usually write to different files. That departs from the rule that a file gives the same events whenever it is read. It only removes one line of a pair, which those two files counted twice before. SSSD's accounts are shared too, so that they outlast a rotation ([V91](../bugs/inputs/V91-sssd-after-rotation.md)).
 
 OpenVPN's failure names no user, and pam_winbind's no address. Each takes it from the PAM line of the previous 10 s, so rules by user lose nothing.

@@ -127,12 +127,13 @@ impl SharedHistory {
         }
     }
 
-    /// Returns the history of one file, which must give the same events whenever it is read. It shares
-    /// only what is known of services that log to another file than PAM.
+    /// Returns the history of one file. It shares how hosts authenticate, which outlasts a rotation and may
+    /// show in another file. Its blocked sources and Zeek headers are its own.
     pub fn create_file_history(&self) -> Self {
         Self {
+            error_logs: KeySet::default(),
             service_logins: self.service_logins.clone(),
-            ..Self::default()
+            ..self.create_preview()
         }
     }
 

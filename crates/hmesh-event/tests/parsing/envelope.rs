@@ -238,6 +238,31 @@ fn a_shipped_json_line_without_a_time_keeps_the_identity_of_its_envelope() {
 }
 
 #[test]
+fn equal_ecs_lines_without_a_time_or_an_id_are_as_many_events_as_their_envelopes() {
+    for (body_name, envelope) in [
+        (hmesh_event::BODY_FIELD, json!({})),
+        ("message", json!({"log.offset": 7, "log.file.path": "/a"})),
+    ] {
+        for (id, is_distinct) in [("", true), ("a", false)] {
+            let [first, second] = ["100", "200"].map(|fraction| {
+                let mut envelope = envelope.clone();
+                envelope["@timestamp"] = format!("2027-01-08T09:59:00.{fraction}Z").into();
+                envelope[body_name] = json!({"source.ip": "192.0.2.1", "event.id": id})
+                    .to_string()
+                    .into();
+                assert_fields(&envelope.to_string(), json!({"source.ip": "192.0.2.1"}));
+                get_fingerprints(&envelope.to_string())
+            });
+            assert_eq!(
+                first != second,
+                is_distinct,
+                "{envelope} with the id {id:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn equal_json_lines_at_two_offsets_count_as_in_their_file() {
     let line = r#"{"time":"2027-01-08T09:00:00Z","action":"login_failed"}"#;
     let list_fingerprints = |count_equal_lines, lines: &[&str]| {

@@ -39,6 +39,25 @@ fn a_directory_account_fails_only_if_its_own_module_does() {
 }
 
 #[test]
+fn a_directory_account_stays_known_in_the_file_after_a_rotation() {
+    let node_history = SharedHistory::default();
+    let outcomes = [
+        "sss(imap:auth): authentication success",
+        "unix(imap:auth): authentication failure",
+    ]
+    .map(|text| {
+        let mut parser = Parser::default();
+        parser.set_shared_history(Arc::new(node_history.create_file_history()));
+        let line =
+            format!("Jan  8 09:59:00 mail auth: pam_{text}; ruser=ops rhost=203.0.113.9 user=ops");
+        parse_event(&mut parser, &line)
+            .get("event.outcome")
+            .map(str::to_owned)
+    });
+    assert_eq!(outcomes, [Some("success".to_owned()), None]);
+}
+
+#[test]
 fn a_sudo_failure_counts_once_with_or_without_the_summary_that_sudo_rs_lacks() {
     let pam = "Jan  8 09:59:00 gate sudo[7]: pam_unix(sudo:auth): authentication failure; logname=ops ruser=ops rhost=  user=root";
     let [one, three] = ["1 incorrect password attempt", "3 incorrect password attempts"].map(|text| {
