@@ -10,6 +10,7 @@ use hmesh_verdict::alert::{Alert, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::incident::{Entity, IncidentState};
+use crate::message::Report;
 
 /// The `user` of the annotations that a console writes itself.
 pub const CONSOLE_USER: &str = "hmesh";
@@ -65,6 +66,9 @@ pub enum Action {
     Deliver {
         destination: String,
         keys: Vec<String>,
+        /// Those of the messages that are about the fleet's problems, which no other log holds.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        problems: Vec<Report>,
     },
     /// `destination` may receive the unverified `alert` as the message `key`. It needs a withdrawal if
     /// the verdict at `position` fails its check. `alert` is abridged to fit a log entry.

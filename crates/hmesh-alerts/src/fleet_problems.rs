@@ -65,9 +65,14 @@ fn is_known_absent(sites: &[SiteReport], report: &Report) -> bool {
     })
 }
 
-/// Since when the state of each problem has differed from the reported one.
 #[derive(Default)]
-struct ProblemWatcher(BTreeMap<String, Instant>);
+struct ProblemWatcher {
+    /// Since when the state of each problem has differed from the reported one.
+    changed_at: BTreeMap<String, Instant>,
+    /// The problems that this watcher has ended, and not seen since. If one is open again, another console
+    /// sees it, and the two would end and start it in turn.
+    ended_ids: BTreeSet<String>,
+}
 
 impl ProblemWatcher {
     async fn update_problems(
@@ -91,18 +96,27 @@ impl ProblemWatcher {
         });
         let mut started = BTreeMap::from_iter(present.map(|report| (report.id.clone(), report)));
         let mut ended = store.read(reports::list_open_problems).await?;
-        ended.retain(|id, report| started.remove(id).is_none() && is_known_absent(sites, report));
+        self.ended_ids.retain(|id| !started.contains_key(id));
+        ended.retain(|id, report| {
+            started.remove(id).is_none()
+                && is_known_absent(sites, report)
+                && !self.ended_ids.contains(id)
+        });
         let changed = BTreeSet::from_iter(started.keys().chain(ended.keys()));
-        self.0.retain(|id, _| changed.contains(id));
+        self.changed_at.retain(|id, _| changed.contains(id));
         for changes in [&mut started, &mut ended] {
             changes.retain(|id, _| {
-                let since = *self.0.entry(id.clone()).or_insert_with(Instant::now);
-                since.elapsed() >= DEBOUNCE_TIME && self.0.remove(id).is_some()
+                let since = *self
+                    .changed_at
+                    .entry(id.clone())
+                    .or_insert_with(Instant::now);
+                since.elapsed() >= DEBOUNCE_TIME && self.changed_at.remove(id).is_some()
             });
         }
         if started.is_empty() && ended.is_empty() {
             return Ok(());
         }
+        let ended_ids = Vec::from_iter(ended.keys().cloned());
         let update = store.write(move |transaction| {
             (started.into_values())
                 .try_for_each(|report| reports::start_problem(transaction, report))?;
@@ -110,6 +124,7 @@ impl ProblemWatcher {
                 .try_for_each(|report| reports::end_problem(transaction, report, read_clock()))
         });
         update.await?;
+        self.ended_ids.extend(ended_ids);
         store.advance_revision();
         Ok(())
     }

@@ -17,7 +17,9 @@ pub fn insert_rows(
     action: &Action,
 ) -> Result<()> {
     match action {
-        Action::Deliver { destination, keys } => {
+        Action::Deliver {
+            destination, keys, ..
+        } => {
             let sql = "INSERT OR IGNORE INTO deliveries VALUES (?, ?, ?)";
             let mut insert = transaction.prepare_cached(sql)?;
             for key in keys {
@@ -51,7 +53,9 @@ pub fn delete_rows(
     action: &Action,
 ) -> Result<()> {
     let (table, destination, keys) = match action {
-        Action::Deliver { destination, keys } => ("deliveries", destination, &keys[..]),
+        Action::Deliver {
+            destination, keys, ..
+        } => ("deliveries", destination, &keys[..]),
         Action::Attempt {
             destination, key, ..
         } => ("attempts", destination, std::slice::from_ref(key)),
@@ -72,6 +76,20 @@ pub fn is_delivered(connection: &Connection, destination: &str, key: &str) -> Re
     connection
         .prepare_cached("SELECT 1 FROM deliveries WHERE destination = ? AND message_key = ?")?
         .exists([destination, key])
+}
+
+/// Whether some console has delivered the message `key` to any destination.
+pub fn is_delivered_anywhere(connection: &Connection, key: &str) -> Result<bool> {
+    // The primary key starts with the destination, so this steps from each to the next.
+    connection
+        .prepare_cached(
+            "WITH RECURSIVE known(name) AS (
+                 SELECT min(destination) FROM deliveries UNION ALL
+                 SELECT (SELECT min(destination) FROM deliveries WHERE destination > name)
+                 FROM known WHERE name NOT NULL
+             ) SELECT 1 FROM deliveries WHERE destination IN known AND message_key = ?",
+        )?
+        .exists([key])
 }
 
 /// Whether `destination` may have received the unverified alert with the message `key`.

@@ -52,6 +52,21 @@ pub fn delete_expired(
     delete_oldest_tombstones(transaction, limits.max_bytes).map(drop)
 }
 
+/// Returns whether `verdict_count` more alerts would exceed `limits`.
+pub fn is_full(
+    transaction: &Connection,
+    limits: ExpiryLimits,
+    verdict_count: usize,
+) -> Result<bool> {
+    let used_bytes: i64 = transaction
+        .prepare_cached(
+            "SELECT (page_count - freelist_count) * page_size
+             FROM pragma_page_count, pragma_freelist_count, pragma_page_size",
+        )?
+        .query_row([], |row| row.get(0))?;
+    Ok(used_bytes as u64 + verdict_count as u64 * ALERT_BYTES > limits.max_bytes)
+}
+
 /// Deletes the oldest incidents if `verdict_count` more alerts would exceed `limits`, so that those
 /// reuse their pages. Returns the number of deleted alerts.
 pub fn evict_oldest(
@@ -59,13 +74,7 @@ pub fn evict_oldest(
     limits: ExpiryLimits,
     verdict_count: usize,
 ) -> Result<i64> {
-    let used_bytes: i64 = transaction
-        .prepare_cached(
-            "SELECT (page_count - freelist_count) * page_size
-             FROM pragma_page_count, pragma_freelist_count, pragma_page_size",
-        )?
-        .query_row([], |row| row.get(0))?;
-    if used_bytes as u64 + verdict_count as u64 * ALERT_BYTES <= limits.max_bytes {
+    if !is_full(transaction, limits, verdict_count)? {
         return Ok(0);
     }
     let mut evicted_count = 0;

@@ -4,13 +4,16 @@
 //! - An episode id has at most one row, which keeps its sequence and outlasts a deleted finding.
 //! - `superseded` is not stored. It is derived from the alerts at each read.
 
+use std::sync::Arc;
+
 use hmesh_log::Position;
 use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Params, Result, params};
 
 use super::StoredAlert;
 use super::alerts::{AlertRow, ProofLocation};
-use super::columns::{Document, Postcard, get_document};
+use super::columns::{Document, Json, Postcard, get_document};
+use super::expiry::ExpiryLimits;
 use super::listings::{Cursor, find_table_cursor};
 
 /// The space that a finding typically takes.
@@ -145,24 +148,45 @@ pub fn withdraw_finding(transaction: &Connection, position: Position) -> Result<
         .map(drop)
 }
 
-/// Deletes up to `max_count` of a node's oldest findings, if they are older than `retention_ms` or exceed
-/// their share of `max_store_bytes`. The age is measured like that of incidents.
+/// Whether an outbox whose name is in the JSON array `?1` has yet to deliver the finding.
+const IS_PENDING: &str = "EXISTS (SELECT 1 FROM json_each(?1) WHERE
+    findings.sequence > ifnull((SELECT last_sequence FROM outputs WHERE name = value), 0)
+    OR EXISTS (SELECT 1 FROM outbox WHERE output = value AND outbox.sequence = findings.sequence))";
+
+/// Deletes up to `max_count` of a node's oldest findings, if they are older than the retention period or
+/// exceed their share of the store. The age is measured like that of incidents. One that waits in one of
+/// `outboxes` may exceed the share until the store `is_full`. Returns how many of those it has deleted.
 pub fn delete_old_findings(
     transaction: &Connection,
-    (retention_ms, max_store_bytes): (i64, u64),
+    limits: ExpiryLimits,
+    is_full: bool,
+    outboxes: &[Arc<str>],
     now: Timestamp,
     max_count: usize,
-) -> Result<()> {
-    let kept_count = (max_store_bytes / SHARE_DIVISOR / FINDING_BYTES).cast_signed();
+) -> Result<i64> {
+    let kept_count = (limits.max_bytes / SHARE_DIVISOR / FINDING_BYTES).cast_signed();
     let last_sequence = get_last_sequence(transaction)?;
-    transaction
-        .prepare_cached(&format!(
-            "{DELETE} WHERE sequence IN (SELECT sequence FROM findings WHERE is_listed ORDER BY sequence LIMIT ?1)
-             AND (sequence <= ?2 OR uptime_ms < (SELECT uptime_ms FROM metadata) - ?3 AND end_ms < ?4 - ?3)"
-        ))?
-        .execute([max_count as i64, last_sequence - kept_count, retention_ms, now.0])?;
+    let names = Json(Vec::from_iter(outboxes.iter().map(|name| &**name)));
+    let mut select = transaction.prepare_cached(&format!(
+        "SELECT sequence, {IS_PENDING}, uptime_ms < (SELECT uptime_ms FROM metadata) - ?2 AND end_ms < ?3 - ?2
+         FROM findings WHERE is_listed ORDER BY sequence LIMIT ?4"
+    ))?;
+    let oldest = select
+        .query_map(
+            params![names, limits.retention_ms, now.0, max_count as i64],
+            |row| row.try_into(),
+        )?
+        .collect::<Result<Vec<(i64, bool, bool)>>>()?;
+    let mut delete = transaction.prepare_cached(&format!("{DELETE} WHERE sequence = ?"))?;
+    let mut pending_count = 0;
+    for (sequence, is_pending, is_expired) in oldest {
+        if is_expired || sequence <= last_sequence - kept_count && (is_full || !is_pending) {
+            delete.execute([sequence])?;
+            pending_count += i64::from(is_pending);
+        }
+    }
     transaction
         .prepare_cached("DELETE FROM findings WHERE sequence < ? AND NOT is_listed")?
-        .execute([last_sequence - 2 * kept_count])
-        .map(drop)
+        .execute([last_sequence - 2 * kept_count])?;
+    Ok(pending_count)
 }

@@ -22,6 +22,7 @@ use crate::message::{Message, MessageKind, ReportType};
 
 /// These limits keep an annotation far below the 96 KiB of a log entry.
 const MAX_KEYS_PER_ANNOTATION: usize = 256;
+const MAX_PROBLEMS_PER_ANNOTATION: usize = 16;
 const MAX_ATTEMPT_EVIDENCE_COUNT: usize = 8;
 const MAX_ATTEMPT_BYTES: usize = 16 << 10;
 
@@ -214,9 +215,20 @@ impl Receiver {
     /// Records that the receiver has confirmed the messages `keys`.
     pub fn record_deliveries(&self, transaction: &Connection, keys: &[String]) -> Result<()> {
         let now = read_clock();
-        keys.chunks(MAX_KEYS_PER_ANNOTATION).try_for_each(|keys| {
-            let (destination, keys) = (self.destination.clone(), keys.to_vec());
-            insert_console_action(transaction, "", now, Action::Deliver { destination, keys })
+        let has_problems = self.kind == MessageKind::FleetProblems;
+        let chunk_size = match has_problems {
+            true => MAX_PROBLEMS_PER_ANNOTATION,
+            false => MAX_KEYS_PER_ANNOTATION,
+        };
+        keys.chunks(chunk_size).try_for_each(|keys| {
+            let problems = (keys.iter().filter(|_| has_problems))
+                .filter_map(|key| reports::find_report_by_key(transaction, key).transpose());
+            let action = Action::Deliver {
+                destination: self.destination.clone(),
+                keys: keys.to_vec(),
+                problems: problems.collect::<Result<_>>()?,
+            };
+            insert_console_action(transaction, "", now, action)
         })
     }
 

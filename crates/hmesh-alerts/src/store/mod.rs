@@ -176,6 +176,7 @@ struct Shared {
     alert_count: AtomicI64,
     finding_count: AtomicI64,
     output_hold: Mutex<OutputHold>,
+    finding_outboxes: Mutex<outbox::FindingOutboxes>,
     quarantined_count: AtomicI64,
     commit_failure_count: AtomicI64,
     evicted_count: AtomicI64,
@@ -469,6 +470,7 @@ impl Shared {
             finding_count: findings::get_last_sequence(writer)?.into(),
             quarantined_count: quarantine::count_quarantined(writer)?.into(),
             output_hold: Mutex::default(),
+            finding_outboxes: Mutex::default(),
             commit_failure_count: 0.into(),
             evicted_count: 0.into(),
             database: RwLock::new(Some(database)),
@@ -590,10 +592,25 @@ impl Shared {
                     return Err(build_corruption_error("the file was rolled back".into()));
                 }
                 expiry::advance_uptime(transaction, elapsed)?;
-                let evicted_count = match self.options.limits {
-                    Some(limits) => expiry::evict_oldest(transaction, limits, batch.len())?,
-                    None => 0,
+                let outboxes = self.finding_outboxes.lock().list_names();
+                let max_count = 2 * batch.len();
+                let delete_findings = |limits, is_full| {
+                    findings::delete_old_findings(
+                        transaction,
+                        limits,
+                        is_full,
+                        &outboxes,
+                        now,
+                        max_count,
+                    )
                 };
+                let mut evicted_count = 0;
+                if let Some(limits) = self.options.limits
+                    && expiry::is_full(transaction, limits, batch.len())?
+                {
+                    evicted_count += delete_findings(limits, true)?;
+                    evicted_count += expiry::evict_oldest(transaction, limits, batch.len())?;
+                }
                 verdicts::store_verdicts(transaction, batch, &self.options)?;
                 if let Some(limits) = self.options.limits {
                     reports::delete_old_records(
@@ -601,8 +618,7 @@ impl Shared {
                         now.0.saturating_sub(2 * limits.retention_ms),
                     )?;
                     expiry::delete_expired(transaction, limits, now, 2 * batch.len())?;
-                    let limits = (limits.retention_ms, limits.max_bytes);
-                    findings::delete_old_findings(transaction, limits, now, 2 * batch.len())?;
+                    evicted_count += delete_findings(limits, false)?;
                 }
                 Ok((
                     metadata::get_last_sequence(transaction)?,
@@ -615,7 +631,9 @@ impl Shared {
         self.finding_count.store(finding_count, Relaxed);
         self.quarantined_count.store(quarantined_count, Relaxed);
         if evicted_count > 0 && self.evicted_count.fetch_add(evicted_count, Relaxed) == 0 {
-            tracing::warn!("the alert store is full; this node deletes its oldest incidents early");
+            tracing::warn!(
+                "the alert store is full; this node deletes its oldest incidents or undelivered findings early"
+            );
         }
         Ok(())
     }

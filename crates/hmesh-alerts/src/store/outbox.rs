@@ -3,7 +3,7 @@
 //! An entry only says where to look: [`Receiver::find_due_message`] decides what is sent. So any change
 //! of an alert can queue it again, and the queues can be rebuilt from the first alert.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use hmesh_verdict::alert::Alert;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -24,7 +24,7 @@ const REFUSED_COUNTS: (u32, u32) = (1 << 30, u32::MAX);
 #[derive(Clone)]
 pub struct Outbox {
     store: AlertStore,
-    name: String,
+    name: Arc<str>,
     receiver: Receiver,
 }
 
@@ -48,6 +48,17 @@ pub struct OutputHold {
     released_store_id: Option<String>,
     /// Whether an output with undelivered alerts has been held.
     is_awaited: bool,
+}
+
+/// The names of this process's outboxes of findings. The rows of a removed output stay in the tables.
+#[derive(Default)]
+pub struct FindingOutboxes(Vec<Weak<str>>);
+
+impl FindingOutboxes {
+    pub fn list_names(&mut self) -> Vec<Arc<str>> {
+        self.0.retain(|name| name.strong_count() > 0);
+        self.0.iter().filter_map(Weak::upgrade).collect()
+    }
 }
 
 impl AlertStore {
@@ -94,10 +105,13 @@ impl Outbox {
             kind,
             is_selected: Arc::new(is_selected),
         };
-        let name = match kind {
+        let name = Arc::from(match kind {
             MessageKind::Alerts => name,
             kind => format!("{name}\n{}", serde_json::json!(kind)),
-        };
+        });
+        if kind == MessageKind::Findings {
+            (store.0.finding_outboxes.lock().0).push(Arc::downgrade(&name));
+        }
         Self {
             store,
             name,
@@ -186,7 +200,7 @@ impl Outbox {
         transaction: &Connection,
         after: i64,
     ) -> rusqlite::Result<Option<i64>> {
-        let names = [&self.name, &self.receiver.destination];
+        let names = [&*self.name, &self.receiver.destination];
         let Some(last_sequence) = transaction
             .prepare_cached(
                 "SELECT last_sequence FROM outputs WHERE name = ? AND destination IS NOT ?",

@@ -23,7 +23,7 @@ use super::page_checksums::{UNCHECKED_VFS, check_reads, classify_errors};
 use super::verdicts::insert_alert;
 use super::{
     AlertStoreOptions, StoreError, StoredAlert, annotation_updates, findings, incidents,
-    read_clock, triage,
+    read_clock, reports, triage,
 };
 use crate::incident::IncidentState;
 
@@ -138,8 +138,8 @@ fn migrate_states(
     Ok(())
 }
 
-/// Replaces the closed database at `path` with one that has a new `store_id`, the alerts, findings and
-/// annotations whose checksums hold, and no coverage, so that the mesh reports everything again.
+/// Replaces the closed database at `path` with one that has a new `store_id`, the alerts, findings, reports
+/// and annotations whose checksums hold, and no coverage, so that the mesh reports everything again.
 /// After a read error it changes nothing.
 pub fn repair_database(path: &Path, options: AlertStoreOptions) -> Result<Database, StoreError> {
     classify_errors(|| {
@@ -179,6 +179,9 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
     // `LeafPages` reads no WAL. If this fails, it misses only the latest changes.
     _ = old.pragma_update(None, "wal_checkpoint", "PASSIVE");
     let pages = LeafPages::scan(path).map_err(convert_read_error)?;
+    for report in salvage_rows(&old, &pages, &REPORTS, get_document) {
+        reports::restore_report(new, report?)?;
+    }
     // A mute must precede the alerts that it keeps from the outputs.
     let read_payload = |row: &Row<'_>| decompress_bytes(row.get_ref(0)?.as_bytes()?);
     for payload in salvage_rows(&old, &pages, &ANNOTATIONS, read_payload) {
@@ -226,6 +229,12 @@ const FINDINGS: SalvagedTable = SalvagedTable {
     select: "SELECT document, proof, unverified_position FROM findings",
     column_count: 9,
     column_indexes: &[6, 7, 5],
+};
+const REPORTS: SalvagedTable = SalvagedTable {
+    name: "reports",
+    select: "SELECT document FROM reports",
+    column_count: 0,
+    column_indexes: &[],
 };
 const OLD_INCIDENTS: SalvagedTable = SalvagedTable {
     name: "incidents",

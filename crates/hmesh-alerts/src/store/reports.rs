@@ -1,29 +1,22 @@
 //! The `reports` table: the messages about analysts' actions, the fleet's problems and the audit trail, in order.
 
 use std::collections::BTreeMap;
+use std::slice::from_ref;
 
 use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde_json::{Value, json};
 
 use super::columns::{Document, get_document};
+use super::deliveries::is_delivered_anywhere;
 use crate::annotation::{Action, Annotation};
 use crate::incident::Incident;
 use crate::message::{Report, ReportType};
 
-fn insert_report(
-    transaction: &Connection,
-    report: &Report,
-    open_problem: Option<&str>,
-) -> Result<()> {
+fn insert_report(transaction: &Connection, report: &Report) -> Result<()> {
     transaction
-        .prepare_cached("INSERT OR IGNORE INTO reports VALUES (NULL, ?, ?, ?, ?)")?
-        .execute(params![
-            report.id,
-            open_problem,
-            report.time.0,
-            Document(report)
-        ])
+        .prepare_cached("INSERT OR IGNORE INTO reports VALUES (NULL, ?, NULL, ?, ?)")?
+        .execute(params![report.id, report.time.0, Document(report)])
         .map(drop)
 }
 
@@ -31,7 +24,7 @@ impl super::AlertStore {
     /// Queues `reports` for the outputs. One whose `id` is already stored is ignored.
     pub async fn add_reports(&self, reports: Vec<Report>) -> Result<(), super::StoreError> {
         let insertion = self.write(move |transaction| {
-            (reports.iter()).try_for_each(|report| insert_report(transaction, report, None))
+            (reports.iter()).try_for_each(|report| insert_report(transaction, report))
         });
         insertion.await?;
         self.advance_revision();
@@ -68,6 +61,12 @@ pub fn find_report(connection: &Connection, sequence: i64) -> Result<Option<Repo
     Ok(report)
 }
 
+/// Returns the report with the message `key`, as it is stored.
+pub fn find_report_by_key(connection: &Connection, key: &str) -> Result<Option<Report>> {
+    let mut select = connection.prepare_cached("SELECT document FROM reports WHERE key = ?")?;
+    select.query_row([key], get_document).optional()
+}
+
 fn format_update_key(annotation_id: [u8; 16]) -> String {
     format!("{}-update", hex::encode(annotation_id))
 }
@@ -96,7 +95,7 @@ pub fn insert_update(
         time: annotation.time,
         details,
     };
-    insert_report(transaction, &report, None)
+    insert_report(transaction, &report)
 }
 
 /// Reverses [`insert_update`].
@@ -113,20 +112,75 @@ pub fn list_open_problems(connection: &Connection) -> Result<BTreeMap<String, Re
         .collect()
 }
 
+/// Returns the problem and the number of the occurrence that the message `key` starts or ends.
+fn parse_problem_key(key: &str) -> Option<(&str, u32)> {
+    let occurrence = key
+        .strip_suffix("-started")
+        .or(key.strip_suffix("-ended"))?;
+    let (problem, number) = occurrence.split_once('-')?;
+    Some((problem, number.parse().ok()?))
+}
+
+/// Returns the key of the start of the first occurrence of `problem`, from `number` on, whose end no
+/// server has reported. Ends those before it that are stored.
+fn find_open_occurrence(transaction: &Connection, problem: &str, number: u32) -> Result<String> {
+    for number in u64::from(number).. {
+        let [start_key, end_key] =
+            ["started", "ended"].map(|state| format!("{problem}-{number}-{state}"));
+        if find_report_by_key(transaction, &end_key)?.is_none()
+            && !is_delivered_anywhere(transaction, &end_key)?
+        {
+            return Ok(start_key);
+        }
+        if let Some(start) = find_report_by_key(transaction, &start_key)? {
+            end_problem(transaction, start, super::read_clock())?;
+        }
+    }
+    unreachable!("a store has fewer than 2^64 reports")
+}
+
+/// Makes the report with `start_key`, if any, the open one of `problem`, unless it has one.
+fn open_occurrence(transaction: &Connection, problem: &str, start_key: &str) -> Result<()> {
+    transaction
+        .prepare_cached("UPDATE OR IGNORE reports SET open_problem = ? WHERE key = ?")?
+        .execute([problem, start_key])
+        .map(drop)
+}
+
 /// Adds `report`, whose `id` is that of a problem, as the start of its next occurrence. That is the
 /// first whose end no server has reported, so all servers give it the same key.
 pub fn start_problem(transaction: &Connection, mut report: Report) -> Result<()> {
-    let mut select_end = transaction.prepare_cached(
-        "SELECT 1 FROM reports WHERE key = ?1 UNION ALL SELECT 1 FROM deliveries
-         WHERE destination IN (SELECT destination FROM outputs) AND message_key = ?1",
-    )?;
-    let (problem, mut number) = (report.id, 1);
-    while select_end.exists([format!("{problem}-{number}-ended")])? {
-        number += 1;
-    }
-    report.id = format!("{problem}-{number}-started");
+    let problem = report.id;
+    report.id = find_open_occurrence(transaction, &problem, 1)?;
     report.details.insert("state".to_owned(), "started".into());
-    insert_report(transaction, &report, Some(&problem))
+    insert_report(transaction, &report)?;
+    open_occurrence(transaction, &problem, &report.id)
+}
+
+/// Adds `problems`, and opens or ends the occurrences of the message `keys`. So a store that has lost its
+/// reports still ends each problem whose start a receiver has.
+pub fn restore_problems(
+    transaction: &Connection,
+    keys: &[String],
+    problems: &[Report],
+) -> Result<()> {
+    (problems.iter()).try_for_each(|report| insert_report(transaction, report))?;
+    for (problem, number) in keys.iter().filter_map(|key| parse_problem_key(key)) {
+        let start_key = find_open_occurrence(transaction, problem, number)?;
+        open_occurrence(transaction, problem, &start_key)?;
+    }
+    Ok(())
+}
+
+/// Adds `report` from a damaged store. An incident's update follows from its annotation instead.
+pub fn restore_report(transaction: &Connection, report: Report) -> Result<()> {
+    match report.r#type {
+        ReportType::IncidentUpdate => Ok(()),
+        ReportType::Audit => insert_report(transaction, &report),
+        ReportType::FleetProblem => {
+            restore_problems(transaction, from_ref(&report.id), from_ref(&report))
+        }
+    }
 }
 
 /// Adds the end of the problem whose start is `report`.
@@ -137,7 +191,7 @@ pub fn end_problem(transaction: &Connection, mut report: Report, time: Timestamp
     report.id = report.id.replace("-started", "-ended");
     (report.title, report.time) = (format!("Ended: {}", report.title), time);
     report.details.insert("state".to_owned(), "ended".into());
-    insert_report(transaction, &report, None)
+    insert_report(transaction, &report)
 }
 
 /// Deletes a node's records of messages from before `time_ms`, unless an output still has to send them.

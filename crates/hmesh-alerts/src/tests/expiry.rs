@@ -225,3 +225,15 @@ async fn tombstones_are_bounded_and_the_coverage_stands_in_for_evicted_ones() {
     assert_eq!(count.await.unwrap(), 11);
     assert!(!commit_alert(&server, 0, build_alert("0", 1)).await);
 }
+
+#[tokio::test]
+#[should_panic(expected = "a deleted episode is listed again")]
+async fn a_new_verdict_of_an_episode_whose_tombstone_was_evicted_is_not_listed() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = TestServer::start(directory.path(), AlertStoreOptions::for_node(-1, 16_000)).await;
+    for number in 0..30 {
+        commit_alert(&server, number, build_alert(&number.to_string(), 1)).await;
+    }
+    let is_listed = commit_alert(&server, 30, build_alert("0", 1)).await;
+    assert!(!is_listed, "a deleted episode is listed again");
+}

@@ -149,6 +149,34 @@ async fn a_storm_of_findings_displaces_no_alert_and_a_deleted_one_stays_deleted(
 }
 
 #[tokio::test]
+async fn an_undelivered_finding_is_deleted_only_from_a_full_store_and_is_counted() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = AlertStoreOptions::for_node(DAY_MS, 1 << 20);
+    let server = TestServer::start(directory.path(), options).await;
+    let (store, kind) = (server.store.clone(), crate::MessageKind::Findings);
+    let outbox = Outbox::for_receiver(store, "siem".into(), "a", kind, |_| true);
+    let mut finding_count = 0;
+    // The share of findings is 256.
+    for (last_number, is_full) in [(400, false), (4000, true)] {
+        while finding_count < last_number {
+            finding_count += 1;
+            submit_alert(
+                &server.store,
+                finding_count,
+                build_finding(&finding_count.to_string(), 1),
+            );
+            if finding_count % 50 == 0 {
+                server.store.flush().await.unwrap();
+            }
+        }
+        let drop_count = server.store.get_metrics().drops["alert_store_full"];
+        let entries = outbox.load_entries(1).await.unwrap();
+        assert_eq!(entries[0].sequence.cast_unsigned(), drop_count + 1);
+        assert_eq!(drop_count > 0, is_full);
+    }
+}
+
+#[tokio::test]
 async fn a_rollback_that_loses_only_findings_changes_the_store_id() {
     let (directory, server) = TestServer::start_console().await;
     submit_alert(&server.store, 0, build_finding("a", 1));

@@ -9,6 +9,7 @@ mod incidents;
 mod mesh_view;
 mod migration;
 mod outputs;
+mod problems;
 mod read_errors;
 mod reopening;
 mod sharing;

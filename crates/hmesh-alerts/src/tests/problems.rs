@@ -1,0 +1,94 @@
+//! The messages about the fleet's problems and the audit trail, after a store is lost or damaged.
+
+use serde_json::Map;
+
+use super::TestServer;
+use super::damage::{copy_store, flip_bit};
+use crate::store::{read_clock, reports};
+use crate::testing::copy_annotations;
+use crate::{AlertStore, AlertStoreOptions, MessageKind, Outbox, Report, ReportType};
+
+fn build_report(r#type: ReportType, id: &str) -> Report {
+    Report {
+        r#type,
+        id: id.to_owned(),
+        title: "Down".to_owned(),
+        level: "medium".to_owned(),
+        time: read_clock(),
+        details: Map::new(),
+    }
+}
+
+async fn start_problem(store: &AlertStore) {
+    let report = build_report(ReportType::FleetProblem, "ab");
+    let update = store.write(|transaction| reports::start_problem(transaction, report));
+    update.await.unwrap();
+}
+
+async fn end_open_problems(store: &AlertStore) {
+    let update = store.write(|transaction| {
+        let mut open = reports::list_open_problems(transaction)?.into_values();
+        open.try_for_each(|report| reports::end_problem(transaction, report, read_clock()))
+    });
+    update.await.unwrap();
+}
+
+/// Delivers the due messages of `kind`, and returns their keys.
+async fn deliver_keys(store: &AlertStore, kind: MessageKind) -> Vec<String> {
+    let outbox = Outbox::for_receiver(store.clone(), "pager".into(), "a", kind, |_| true);
+    let entries = outbox.load_entries(64).await.unwrap();
+    let keys = Vec::from_iter(entries.iter().map(|entry| entry.message.format_key()));
+    outbox.record_results(entries, Vec::new()).await.unwrap();
+    keys
+}
+
+#[tokio::test]
+async fn a_new_disk_continues_a_problem_from_each_of_its_delivered_messages() {
+    let messages = [
+        "ab-1-started",
+        "ab-1-ended",
+        "ab-2-started",
+        "ab-2-ended",
+        "ab-3-started",
+    ];
+    let (_directory, original) = TestServer::start_console().await;
+    for (index, expected) in messages.into_iter().enumerate() {
+        let (_directory, restored) = TestServer::start_console().await;
+        copy_annotations(&original.store, &restored.store).await;
+        for store in [&restored.store, &original.store] {
+            match index % 2 {
+                0 => start_problem(store).await,
+                _ => end_open_problems(store).await,
+            }
+            assert_eq!(
+                deliver_keys(store, MessageKind::FleetProblems).await,
+                [expected]
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_repair_keeps_undelivered_audit_records_and_open_problems() {
+    let (directory, server) = TestServer::start_console().await;
+    let record = build_report(ReportType::Audit, "cd-audit");
+    server.store.add_reports(vec![record]).await.unwrap();
+    start_problem(&server.store).await;
+    server.store.run_checkpoint().await.unwrap();
+    let copy = copy_store(directory.path());
+    std::fs::remove_file(copy.path().join("alerts.sqlite-wal")).unwrap();
+    // The second page is the root of another table.
+    let path = copy.path().join("alerts.sqlite");
+    let header = std::fs::read(&path).unwrap();
+    let page_bytes = u16::from_be_bytes([header[16], header[17]]);
+    flip_bit(&path, 8 * (u64::from(page_bytes) + 100));
+    let repaired = TestServer::start(copy.path(), AlertStoreOptions::for_console()).await;
+    assert!(copy.path().join("alerts.sqlite.corrupt").exists());
+    assert_eq!(
+        deliver_keys(&repaired.store, MessageKind::Audit).await,
+        ["cd-audit"]
+    );
+    end_open_problems(&repaired.store).await;
+    let keys = deliver_keys(&repaired.store, MessageKind::FleetProblems).await;
+    assert_eq!(keys, ["ab-1-started", "ab-1-ended"]);
+}
