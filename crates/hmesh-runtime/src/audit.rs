@@ -29,6 +29,7 @@ const ACTION_RATE: Rate = Rate {
     interval_ms: 1000,
     burst: 1000,
 };
+const RETRY_DELAY: Duration = Duration::from_secs(5);
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What shares one rate, so that a flood hides nobody else's records.
@@ -155,13 +156,13 @@ impl AuditTrail {
         mut reports: mpsc::UnboundedReceiver<Report>,
         store: AlertStore,
         shutdown: CancellationToken,
-    ) -> anyhow::Result<()> {
+    ) {
         let mut summaries = tokio::time::interval(SUMMARY_INTERVAL);
-        let mut is_stopping = false;
+        let (mut is_stopping, mut batch) = (false, Vec::new());
         while !is_stopping {
-            let mut batch = Vec::new();
             tokio::select! {
-                report = reports.recv() => batch.extend(report),
+                report = reports.recv(), if batch.is_empty() => batch.extend(report),
+                () = tokio::time::sleep(RETRY_DELAY), if !batch.is_empty() => {}
                 _ = summaries.tick() => self.write_summaries(),
                 () = shutdown.cancelled() => {
                     self.write_summaries();
@@ -169,13 +170,15 @@ impl AuditTrail {
                 }
             }
             batch.extend(std::iter::from_fn(|| reports.try_recv().ok()));
-            if !batch.is_empty()
-                && let Err(error) = store.add_reports(batch).await
-            {
-                tracing::error!(%error, "cannot store audit records for the outputs");
+            if !batch.is_empty() {
+                match store.add_reports(batch.clone()).await {
+                    Ok(()) => batch.clear(),
+                    Err(error) => {
+                        tracing::error!(%error, "cannot store audit records for the outputs")
+                    }
+                }
             }
         }
-        Ok(())
     }
 }
 

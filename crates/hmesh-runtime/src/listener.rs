@@ -26,6 +26,12 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 static REFUSED_COUNT: AtomicU64 = AtomicU64::new(0);
+static FAILED_HANDSHAKE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the number of TLS handshakes that failed at all listeners, unless their clients only closed.
+pub fn count_failed_handshakes() -> u64 {
+    FAILED_HANDSHAKE_COUNT.load(Relaxed)
+}
 
 /// Returns the number of connections that all listeners closed for lack of descriptors.
 pub fn count_refused_connections() -> u64 {
@@ -108,7 +114,7 @@ impl Listener {
                 tasks.spawn(async move {
                     match establish_connection(stream, tls).await {
                         Ok(connection) => handler(connection, peer).await,
-                        Err(error) => tracing::info!(%peer, %error, "handshake failed"),
+                        Err(error) => report_failed_handshake(peer, &error),
                     }
                     drop(permit);
                 });
@@ -117,6 +123,17 @@ impl Listener {
         shutdown.run_until_cancelled(accept_loop).await;
         tasks.close();
         tasks.wait().await;
+    }
+}
+
+fn report_failed_handshake(peer: SocketAddr, error: &std::io::Error) {
+    // rustls reports a refusal by either side as invalid data. A health check only connects and closes.
+    let is_refusal = error.kind() == std::io::ErrorKind::InvalidData;
+    match is_refusal.then(|| FAILED_HANDSHAKE_COUNT.fetch_add(1, Relaxed) + 1) {
+        Some(failed_count) if failed_count.is_power_of_two() => {
+            tracing::warn!(%peer, %error, failed_count, "handshake failed")
+        }
+        _ => tracing::info!(%peer, %error, "handshake failed"),
     }
 }
 

@@ -24,7 +24,7 @@ use crate::driver::{Clock, Driver, DriverMessage, MeshHandle};
 use crate::drop_log::log_drops;
 use crate::http::{Api, IngestApi, MetricsSource, Server};
 use crate::line_store::LineStore;
-use crate::listener::count_refused_connections;
+use crate::listener::{count_failed_handshakes, count_refused_connections};
 use crate::metrics::MetricsWriter;
 use crate::problem_metrics::write_own_problems;
 use crate::process::count_dropped_log_lines;
@@ -79,6 +79,7 @@ pub struct Service {
     alert_router: axum::Router,
     reloader: Reloader,
     server: Server,
+    audit_reports: tokio::sync::mpsc::UnboundedReceiver<hmesh_alerts::Report>,
     driver: JoinHandle<()>,
     tasks: JoinSet<anyhow::Result<()>>,
     metrics_sources: Vec<MetricsSource>,
@@ -205,12 +206,11 @@ impl Service {
             reloader,
             server,
             driver: tokio::spawn(driver.run()),
+            audit_reports,
             tasks: JoinSet::new(),
             metrics_sources: Vec::new(),
             signals,
         };
-        let (store, shutdown) = (service.alerts.clone(), service.shutdown.clone());
-        service.spawn_task(audit.store_reports(audit_reports, store, shutdown));
         let mesh = service.mesh.clone();
         service.add_metrics(move |writer| {
             write_identity_metrics(writer, &mesh.run_query(|mesh| mesh.get_identity()));
@@ -219,6 +219,7 @@ impl Service {
         service.add_metrics(|writer| {
             writer.add_drops("process", "log_queue_full", count_dropped_log_lines());
             writer.add_drops("process", "connection_limit", count_refused_connections());
+            writer.add_drops("process", "tls_handshake", count_failed_handshakes());
         });
         Ok(service)
     }
@@ -255,6 +256,14 @@ impl Service {
             ingest_api: self.ingest_api,
         });
         (self.tasks).spawn(log_drops(api.clone(), self.shutdown.clone()));
+        // Requests and the mesh write audit records until they have stopped.
+        let audit_end = CancellationToken::new();
+        let audit_writer = (self.audit.clone()).store_reports(
+            self.audit_reports,
+            self.alerts.clone(),
+            audit_end.clone(),
+        );
+        let audit_writer = tokio::spawn(audit_writer);
         let server = self
             .server
             .serve_api(api, self.audit, self.shutdown.clone());
@@ -287,6 +296,8 @@ impl Service {
         let drained = tokio::time::timeout(SHUTDOWN_TIMEOUT, join_tasks(&mut self.tasks)).await;
         self.mesh.stop_driver();
         self.driver.await?;
+        audit_end.cancel();
+        audit_writer.await?;
         let flushed = self.alerts.flush().await;
         result?;
         drained.unwrap_or(Ok(()))?;

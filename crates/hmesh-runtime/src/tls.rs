@@ -66,6 +66,8 @@ fn build_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     // A syslog sender may close without reading (RFC 5425, 4.4). An unread ticket would make its
     // kernel reset the connection, and discard the messages that it has not sent yet.
     server_config.send_tls13_tickets = 0;
+    // A resumed TLS 1.2 session would skip the check of a client certificate that has expired since.
+    server_config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
     Ok(Arc::new(server_config).into())
 }
 

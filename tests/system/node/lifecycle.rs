@@ -239,6 +239,9 @@ fn syslog_over_tls_requires_a_client_certificate_and_sends_no_session_ticket() {
         std::io::read_to_string(&mut stream).map(|_| stream.conn.tls13_tickets_received())
     };
     assert!(send_line(builder.clone().with_no_client_auth(), 1).is_err());
+    assert!(wait_until(RECOVERY_TIMEOUT, || fleet
+        .get_metric("hmesh_drops_total", "tls_handshake")
+        == 1.0));
     let key = issued.signing_key.serialize_der().try_into().unwrap();
     let ticket_count = send_line(
         builder
@@ -249,6 +252,35 @@ fn syslog_over_tls_requires_a_client_certificate_and_sends_no_session_ticket() {
     .unwrap();
     assert_eq!(ticket_count, 0);
     fleet.wait_for_score(1);
+}
+
+#[test]
+fn each_tls_12_connection_checks_the_client_certificate_again() {
+    let fleet = start_single_node();
+    let (issued, mut tls) = create_certificate(&fleet);
+    tls.client_ca_file = Some(tls.certificate_file.clone());
+    let mut input = build_listener(InputKind::SyslogTcp);
+    input.tls = Some(tls);
+    fleet.restart_node(|config| config.inputs = vec![input]);
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    let key = issued.signing_key.serialize_der().try_into().unwrap();
+    #[expect(deprecated, reason = "ring is the only provider in the build")]
+    let builder = rustls::ClientConfig::builder_with_protocol_versions(&[&rustls::version::TLS12]);
+    let config = (builder.with_root_certificates(roots))
+        .with_client_auth_cert(vec![issued.cert.into()], key);
+    let (config, address) = (
+        Arc::new(config.unwrap()),
+        fleet.get_input_address(InputKind::SyslogTcp),
+    );
+    for _ in 0..2 {
+        let mut client =
+            rustls::ClientConnection::new(config.clone(), address.ip().into()).unwrap();
+        client
+            .complete_io(&mut TcpStream::connect(address).unwrap())
+            .unwrap();
+        assert_eq!(client.handshake_kind(), Some(rustls::HandshakeKind::Full));
+    }
 }
 
 fn start_shared_host_node() -> (Fleet, ChildGuard) {
