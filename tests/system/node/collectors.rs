@@ -44,7 +44,7 @@ impl Fleet {
         }));
     }
 
-    fn send_over_relp(&self, node: &str, messages: &[String]) {
+    pub(super) fn send_over_relp(&self, node: &str, messages: &[String]) {
         let address = self.find_input_address(node, InputKind::Relp);
         let mut client = TcpStream::connect(address).unwrap();
         writeln!(client, "1 open 14 relp_version=1").unwrap();

@@ -352,7 +352,7 @@ fn an_event_with_too_many_array_elements_is_counted_as_a_drop() {
 }
 
 /// Sends `event` as one window, and returns whether it is acknowledged.
-fn send_beats_event(fleet: &Fleet, event: &serde_json::Value) -> bool {
+pub fn send_beats_event(fleet: &Fleet, event: &serde_json::Value) -> bool {
     let (event, one) = (event.to_string(), 1u32.to_be_bytes());
     let length = (event.len() as u32).to_be_bytes();
     let mut client = TcpStream::connect(fleet.get_input_address(InputKind::Beats)).unwrap();

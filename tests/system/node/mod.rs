@@ -8,6 +8,7 @@ mod declarations;
 mod files;
 mod http_api;
 mod identity;
+mod input_equivalence;
 mod inputs;
 mod lifecycle;
 mod process;

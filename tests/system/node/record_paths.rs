@@ -1,7 +1,6 @@
 //! A record gives the same event whether it is previewed, replayed or read.
 
 use std::io::Write;
-use std::net::TcpStream;
 
 use hmesh_ingest::config::TimeZoneName;
 use jiff::tz::TimeZone;
@@ -15,19 +14,6 @@ fn format_pam_line(module: &str, result: &str) -> String {
     format!("{time:.3} mx auth[7]: pam_{module}(imap:auth): authentication {result}; {details}")
 }
 
-/// Sends `messages` in one write, and waits for their responses.
-pub fn send_relp_messages(fleet: &Fleet, messages: &[String]) {
-    let mut frames = "1 open 14 relp_version=1\n".to_owned();
-    for (message, number) in messages.iter().zip(2..) {
-        frames += &format!("{number} syslog {} {message}\n", message.len());
-    }
-    frames += &format!("{} close 0\n", messages.len() + 2);
-    let mut client = TcpStream::connect(fleet.get_input_address(InputKind::Relp)).unwrap();
-    client.write_all(frames.as_bytes()).unwrap();
-    let responses = std::io::read_to_string(client).unwrap();
-    assert_eq!(responses.matches(" rsp 6 200 OK").count(), messages.len());
-}
-
 #[test]
 fn a_line_inside_a_framed_record_changes_no_history() {
     let fleet = start_single_node();
@@ -35,7 +21,7 @@ fn a_line_inside_a_framed_record_changes_no_history() {
     let imitation = format_pam_line("sss", "failure").replace(ADDRESS, "192.0.2.1");
     let time = Timestamp::now();
     let entry = format!("<11>{time:.3} web nginx: open() \"/\n{imitation}\n\" failed");
-    send_relp_messages(&fleet, &[entry, format_pam_line("unix", "failure")]);
+    fleet.send_over_relp(NODE, &[entry, format_pam_line("unix", "failure")]);
     fleet.wait_for_score(1);
 }
 
