@@ -122,12 +122,16 @@ impl Fleet {
     }
 
     pub fn send_sighup(&self, name: &str) {
+        self.send_signal(name, rustix::process::Signal::HUP);
+    }
+
+    pub fn send_signal(&self, name: &str, signal: rustix::process::Signal) {
         let process = self
             .cluster
             .require_process(self.find_member(name))
             .unwrap();
         let pid = rustix::process::Pid::from_raw(process.pid).unwrap();
-        rustix::process::kill_process(pid, rustix::process::Signal::HUP).unwrap();
+        rustix::process::kill_process(pid, signal).unwrap();
     }
 
     /// Waits until the nodes count as connected after the start or the last action.

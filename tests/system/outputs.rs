@@ -9,7 +9,7 @@ use crate::entities::put_annotation;
 use crate::harness::{DETECTION_TIMEOUT, Fleet, RECOVERY_TIMEOUT, read_test_rules};
 
 /// Longer than a lease, after which a second sender would repeat a message.
-const REPEAT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REPEAT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Webhook {
     pub url: String,
@@ -51,7 +51,7 @@ pub fn append_config(fleet: &Fleet, name: &str, text: &str) {
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + "\n" + text).unwrap();
 }
 
-fn start_fleet(fleet: &Fleet) {
+pub fn start_fleet(fleet: &Fleet) {
     fleet.cluster.start_all().unwrap();
     std::thread::sleep(Duration::from_millis(
         hmesh_bench::load::RECONNECT_MS as u64,

@@ -8,6 +8,8 @@ use hmesh_identity::Subject;
 use serde_json::Value;
 
 use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_failure, expect_success, read_test_rules};
+use crate::outputs::append_config;
+use crate::receivers::{MockReceiver, ReceiverKind};
 
 const PORT: [&str; 2] = ["port-01-001", "port-01-002"];
 const VESSEL: [&str; 2] = ["vessel-01-001", "vessel-01-002"];
@@ -114,6 +116,21 @@ fn sighup_installs_the_renewed_file_of_an_expired_node() {
     assert!(wait_until(RECOVERY_TIMEOUT, || {
         let reply: Value = fleet.get_client("console").get_json("/v1/fleet").unwrap();
         is_ready() && reply["sites"][0]["connected"] == true
+    }));
+}
+
+#[test]
+fn an_output_starts_on_a_node_whose_certificate_has_expired() {
+    let (fleet, expiry_ms) = start_fleet(&[("port", 1, 1)], 8000);
+    sleep_until(expiry_ms + 1000);
+    let receiver = MockReceiver::start(ReceiverKind::Webhook);
+    append_config(&fleet, PORT[0], &receiver.format_section(PORT[0], "audit"));
+    fleet.send_sighup(PORT[0]);
+    assert!(wait_until(RECOVERY_TIMEOUT, || {
+        _ = (fleet.get_client(PORT[0])).get_text("/v1/entity?field=source.ip&value=192.0.2.1");
+        receiver
+            .try_receive(std::time::Duration::from_millis(500))
+            .is_some()
     }));
 }
 

@@ -7,6 +7,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
+use super::batch::SLOW_FAILURE_DURATION;
 use super::tests::{
     build_config, build_queue, format_test_cef, open_store, run_until, wait_for_count,
 };
@@ -232,6 +233,26 @@ async fn a_withdrawal_is_queued_although_the_console_has_lost_its_disk() {
     assert!(
         has_withdrawal(true).await,
         "a console with a new disk sends no withdrawal"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the attempt was only on the lost disk")]
+async fn a_withdrawal_is_queued_although_the_disk_is_lost_before_its_attempt_has_replicated() {
+    let directories = [(); 2].map(|_| tempfile::tempdir().unwrap());
+    let [lost, replacement] = directories.each_ref().map(open_store);
+    submit_unverified_alert(&lost, 0);
+    lost.flush().await.unwrap();
+    let outbox = Outbox::new(lost, "siem".to_owned());
+    let entries = outbox.load_entries(8).await.unwrap();
+    let sent_count = outbox.record_attempts(entries).await.unwrap().len();
+    quarantine_verdict(&replacement, 0);
+    replacement.flush().await.unwrap();
+    let outbox = Outbox::new(replacement, "siem".to_owned());
+    let withdrawal_count = outbox.load_entries(8).await.unwrap().len();
+    assert_eq!(
+        withdrawal_count, sent_count,
+        "the attempt was only on the lost disk"
     );
 }
 

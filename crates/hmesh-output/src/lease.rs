@@ -4,6 +4,8 @@
 //! sending, or that has claimed too and has a lower id. A claim lapses unless it is repeated, so nothing
 //! detects failures, and an idle output costs nothing. A lost announcement causes a repeat, never a loss.
 //!
+//! A process releases its claim while it cannot connect, and abandons the attempt if a peer then claims.
+//!
 //! Consoles learn of each other's deliveries from their annotations. Nodes announce theirs, and repeat
 //! those of a claim's keys, so that a node which was away sends nothing again.
 
@@ -14,11 +16,15 @@ use std::time::Duration;
 use hmesh_alerts::{Outbox, OutboxEntry};
 use hmesh_identity::{Identity, NodeId, Role};
 use hmesh_runtime::MeshHandle;
+use hmesh_runtime::driver::get_unix_ms;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep};
+
+use crate::progress::ConnectionProgress;
+use crate::{DeliveryFailure, FailureKind};
 
 const LEASE_TIME: Duration = Duration::from_secs(3);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,6 +34,12 @@ const CLAIM_TIME: Duration = Duration::from_millis(300);
 const MAX_NODE_BACKOFF: Duration = Duration::from_millis(400);
 /// How often a process that has yielded looks again.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// An attempt without a connection yields after this time. It doubles with each takeover, or processes
+/// that all connect slowly would yield to each other for ever.
+const MIN_YIELD_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_YIELD_DOUBLINGS: u32 = 6;
+/// Well below [`CLAIM_TIME`], so that a process which connects after all stops a peer's claim.
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_KEYS_PER_ANNOUNCEMENT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +58,12 @@ struct LeaseState {
     peers: BTreeMap<NodeId, (Instant, bool)>,
     /// When this process last announced [`Statement::Hold`].
     held_at: Option<Instant>,
+    /// When the mesh was last seen to be resuming from a pause.
+    resuming_at: Option<Instant>,
+    /// How often [`MIN_YIELD_TIMEOUT`] has doubled.
+    takeover_count: u32,
+    /// Whether a peer has taken over since this process's last delivery.
+    has_yielded: bool,
 }
 
 /// The right to send the messages of one outbox.
@@ -84,10 +102,13 @@ impl Lease {
         }
     }
 
-    /// Waits until a node has the links over which its peers hear its claims.
+    /// Waits until a node has the links over which its peers hear its claims. With an expired certificate
+    /// it gets none, and sends as one that is cut off.
     pub async fn wait_until_connected(&self) {
         let wait_for_peers = async || {
-            while !self.mesh.run_query(|mesh| mesh.get_status().ready) {
+            while !self.mesh.run_query(|mesh| {
+                mesh.get_status().ready || mesh.get_identity().expires_ms < get_unix_ms()
+            }) {
                 sleep(RETRY_INTERVAL).await;
             }
             // Peers that have started at the same time are still joining.
@@ -111,11 +132,27 @@ impl Lease {
             .is_some_and(|time| time.elapsed() < LEASE_TIME - RENEWAL_INTERVAL)
     }
 
+    /// Whether a peer that is sending too, as after a network partition, has the lower id.
+    fn has_preceding_sender(&self) -> bool {
+        self.has_rival(|node, is_sending| is_sending && node < self.identity.node)
+    }
+
+    /// Whether this process may lack its links, or its peers' claims and deliveries, after a pause.
+    fn is_resuming(&self) -> bool {
+        let now = self.mesh.is_resuming().then(Instant::now);
+        let resuming_at = &mut self.state.lock().resuming_at;
+        *resuming_at = now.or(*resuming_at);
+        resuming_at.is_some_and(|time| time.elapsed() < LEASE_TIME)
+    }
+
     /// Returns whether this process may send `entries`. A peer may report some as delivered meanwhile.
     pub async fn acquire(&self, entries: &[OutboxEntry]) -> bool {
         let was_held = self.is_held();
-        if was_held && !self.is_node() {
+        if was_held && !self.is_node() && !self.has_preceding_sender() {
             return true;
+        }
+        if !was_held && self.is_resuming() {
+            return false;
         }
         if !was_held && self.is_node() {
             // Half of the nodes draw the last eighth, a quarter the one before, and so on.
@@ -137,7 +174,7 @@ impl Lease {
         let is_lost = self.has_rival(|node, is_sending| {
             (is_sending, std::cmp::Reverse(node))
                 > (was_held, std::cmp::Reverse(self.identity.node))
-        });
+        }) || (!self.is_held() && self.is_resuming());
         if is_lost {
             self.release();
         }
@@ -154,27 +191,88 @@ impl Lease {
         self.announce(Statement::Release);
     }
 
-    /// Keeps the claim in force until `sending` completes.
-    pub async fn hold_during<T>(&self, sending: impl Future<Output = T>) -> T {
-        let mut sending = std::pin::pin!(sending);
+    /// Returns the time since the last renewal, unless the peers consider the claim lapsed.
+    fn get_claim_age(&self) -> Option<Duration> {
+        let age = self.state.lock().held_at?.elapsed();
+        (age < LEASE_TIME).then_some(age)
+    }
+
+    /// Returns whether this process may start another attempt of its batch.
+    pub fn may_continue(&self) -> bool {
+        self.get_claim_age().is_some() && !self.has_preceding_sender()
+    }
+
+    fn is_stalled(&self, progress: &ConnectionProgress) -> bool {
+        let factor = 1 << self.state.lock().takeover_count;
+        progress.get_connecting_time() >= MIN_YIELD_TIMEOUT * factor
+    }
+
+    /// Keeps the claim in force until `sending` completes, except while it cannot connect. A claim that
+    /// has lapsed in a pause is not renewed, because a peer may have taken over.
+    pub async fn hold_during<T>(
+        &self,
+        progress: &ConnectionProgress,
+        sending: impl Future<Output = T>,
+    ) -> T {
+        let (mut sending, mut was_stalled) = (std::pin::pin!(sending), false);
+        if (self.get_claim_age()).is_none_or(|age| age >= RENEWAL_INTERVAL / 2) {
+            self.renew();
+        }
         loop {
-            if (self.state.lock().held_at).is_none_or(|time| time.elapsed() >= RENEWAL_INTERVAL / 2)
-            {
-                self.renew();
+            let result = tokio::time::timeout(PROGRESS_POLL_INTERVAL, &mut sending).await;
+            let is_stalled = self.is_stalled(progress);
+            let is_due = (self.get_claim_age()).is_some_and(|age| age >= RENEWAL_INTERVAL);
+            match (was_stalled, is_stalled) {
+                (false, true) => self.release(),
+                (true, false) => self.renew(),
+                (false, false) if is_due => self.renew(),
+                _ => {}
             }
-            if let Ok(result) = tokio::time::timeout(RENEWAL_INTERVAL, &mut sending).await {
+            was_stalled = is_stalled;
+            if let Ok(result) = result {
                 return result;
             }
         }
     }
 
-    /// Ends a batch. If it has `delivered` nothing, a peer may have a better route to the receiver.
-    pub fn finish_batch(&self, delivered: &[OutboxEntry]) {
-        if delivered.is_empty() {
+    /// Completes when a peer claims the messages while the attempt with `progress` cannot connect.
+    pub async fn wait_for_takeover(&self, progress: &ConnectionProgress) -> DeliveryFailure {
+        while !(self.is_stalled(progress) && self.has_rival(|_, _| true)) {
+            sleep(PROGRESS_POLL_INTERVAL).await;
+        }
+        self.state.lock().has_yielded = true;
+        let time = progress.get_connecting_time();
+        DeliveryFailure {
+            error: anyhow::anyhow!("no connection within {time:.1?}, so a peer takes over"),
+            kind: FailureKind::Unavailable(LEASE_TIME),
+        }
+    }
+
+    /// Call it when the outbox is empty. If a peer has emptied it, the next attempt yields promptly again.
+    pub fn reset_yield_timeout(&self) {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.has_yielded) {
+            state.takeover_count = 0;
+        }
+    }
+
+    /// Tells a node's peers that the receiver has confirmed the messages `keys`.
+    pub fn announce_deliveries(&self, keys: &[String]) {
+        if self.is_node() {
+            self.announce_keys(Statement::Delivered, keys);
+        }
+    }
+
+    /// Ends a batch. Unless it `has_delivered`, a peer may have a better route to the receiver.
+    pub fn finish_batch(&self, has_delivered: bool) {
+        let mut state = self.state.lock();
+        state.has_yielded &= !has_delivered;
+        if state.has_yielded {
+            state.takeover_count = MAX_YIELD_DOUBLINGS.min(state.takeover_count + 1);
+        }
+        drop(state);
+        if !has_delivered {
             self.release();
-        } else if self.is_node() {
-            let keys = Vec::from_iter(delivered.iter().map(|entry| entry.message.format_key()));
-            self.announce_keys(Statement::Delivered, &keys);
         }
     }
 

@@ -1,18 +1,21 @@
 //! The outputs of nodes and consoles. They deliver every message at least once to each receiver that
 //! acknowledges, and send it to the others.
 
+mod batch;
 mod cef;
 mod config;
 #[cfg(test)]
 mod failure_tests;
 mod lease;
 mod level_filter;
+mod progress;
 mod relp;
 #[cfg(test)]
 mod relp_tests;
 mod schedule;
 mod service;
 mod smtp;
+mod smtp_session;
 #[cfg(test)]
 mod smtp_tests;
 mod splunk;
@@ -28,14 +31,14 @@ mod webhook_body;
 mod webhook_tests;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, UNIX_EPOCH};
 
-use futures_util::future::join_all;
 use hmesh_alerts::{AlertStore, MessageKind, Outbox, OutboxEntry, StoreError};
 use hmesh_proto::{Metric, Metrics};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use url::Url;
 
 use self::config::Protocol;
@@ -46,18 +49,15 @@ use self::schedule::{Schedule, classify_entry};
 pub use self::service::{OutputSettings, check_outputs, start_outputs};
 use self::smtp::SmtpSender;
 use self::syslog::SyslogSender;
-use self::text::LinkedMessage;
 pub use self::tls::build_http_client;
 use self::webhook::WebhookSender;
 
-/// The most alerts that a crash makes an output send again.
+/// The most entries of one class that an output loads at once.
 const BATCH_SIZE: u32 = 64;
 /// The same for UDP, where each batch waits for ICMP errors.
 const UDP_BATCH_SIZE: u32 = 1024;
 const SEND_TIMEOUT: Duration = Duration::from_secs(15);
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// After a failure that took this long, the remaining new alerts of a batch are sent concurrently.
-const SLOW_FAILURE_DURATION: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// An unverified alert waits this long for the rest of its proof, so that it is usually sent once.
@@ -107,29 +107,21 @@ enum Sender {
 }
 
 impl Sender {
-    /// Validates `config`. `host_name` is the sender's name in syslog headers and in SMTP.
+    /// Validates `config`. `host_name` is the sender's name in syslog headers.
     fn new(config: &OutputConfig, host_name: &str) -> anyhow::Result<Self> {
         config.check_keys()?;
         match config.url.protocol {
             Protocol::Webhook => WebhookSender::new(config).map(Self::Webhook),
-            protocol if protocol.is_smtp() => SmtpSender::new(config, host_name).map(Self::Smtp),
+            protocol if protocol.is_smtp() => SmtpSender::new(config).map(Self::Smtp),
             _ => SyslogSender::new(config, host_name).map(Self::Syslog),
         }
     }
 
-    /// Returns the most entries that the next call of [`Self::send_batch`] may get.
+    /// Returns the most entries of the next attempt.
     fn get_batch_limit(&self) -> usize {
         match self {
             Self::Webhook(_) | Self::Smtp(_) => 1,
             Self::Syslog(sender) => sender.get_batch_limit(),
-        }
-    }
-
-    async fn send_batch(&self, messages: &[LinkedMessage<'_>]) -> Result<(), DeliveryFailure> {
-        match self {
-            Self::Webhook(sender) => sender.send_message(&messages[0]).await,
-            Self::Syslog(sender) => sender.send_batch(messages).await,
-            Self::Smtp(sender) => sender.send_message(&messages[0]).await,
         }
     }
 }
@@ -151,12 +143,14 @@ struct OutputQueue {
     page_url: Url,
     /// `None` without a mesh, as in tests.
     lease: Option<Lease>,
-    /// Held during a batch, so that a reload repeats no message.
-    batch_lock: tokio::sync::Mutex<()>,
+    /// Held during a batch. The queue that replaces this one at a reload shares it, and the two totals.
+    batch_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Ends the queue after the attempt in progress.
+    stop: CancellationToken,
     /// Whether the receiver confirms each message. Otherwise a sent one may not be delivered.
     is_acknowledged: bool,
-    sent_count: AtomicU64,
-    failure_count: AtomicU64,
+    sent_count: Arc<AtomicU64>,
+    failure_count: Arc<AtomicU64>,
     pending_count: AtomicU64,
 }
 
@@ -203,37 +197,49 @@ impl OutputQueue {
             lease: None,
             batch_lock: Default::default(),
             is_acknowledged: config.url.protocol.is_acknowledged(),
-            sent_count: 0.into(),
-            failure_count: 0.into(),
+            stop: CancellationToken::new(),
+            sent_count: Arc::default(),
+            failure_count: Arc::default(),
             pending_count: 0.into(),
         })
     }
 
-    /// Delivers messages until the future is dropped.
+    /// Delivers messages until `stop` is cancelled.
     async fn run(self: Arc<Self>) {
-        match &self.lease {
-            Some(lease) => _ = tokio::join!(lease.follow_peers(), self.deliver_messages()),
-            None => self.deliver_messages().await,
+        let follow_peers = async {
+            if let Some(lease) = &self.lease {
+                lease.follow_peers().await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = follow_peers => {}
+            () = self.deliver_messages() => {}
         }
     }
 
     async fn deliver_messages(&self) {
         if let Some(lease) = &self.lease {
-            lease.wait_until_connected().await;
+            (self.stop.run_until_cancelled(lease.wait_until_connected())).await;
         }
         let mut revision = self.store.watch_revision();
         let mut schedule = Schedule::default();
-        loop {
-            match self.deliver_batch(&mut schedule).await {
-                Ok(Some(deadline)) => {
-                    drop(tokio::time::timeout_at(deadline, revision.changed()).await)
+        while !self.stop.is_cancelled() {
+            let result = self.deliver_batch(&mut schedule).await;
+            let wait_until_due = async {
+                match result {
+                    Ok(Some(deadline)) => {
+                        drop(tokio::time::timeout_at(deadline, revision.changed()).await)
+                    }
+                    Ok(None) => drop(revision.changed().await),
+                    Err(error) => {
+                        tracing::error!(output = self.name, %error, "cannot update the outbox");
+                        tokio::time::sleep(MAX_RETRY_DELAY).await;
+                    }
                 }
-                Ok(None) => drop(revision.changed().await),
-                Err(error) => {
-                    tracing::error!(output = self.name, %error, "cannot update the outbox");
-                    tokio::time::sleep(MAX_RETRY_DELAY).await;
-                }
-            }
+            };
+            self.stop.run_until_cancelled(wait_until_due).await;
         }
     }
 
@@ -247,6 +253,9 @@ impl OutputQueue {
         let mut entries = self.outbox.load_entries(limit).await?;
         self.pending_count
             .store(self.outbox.count_entries().await? as u64, Relaxed);
+        if let Some(lease) = self.lease.as_ref().filter(|_| entries.is_empty()) {
+            lease.reset_yield_timeout();
+        }
         let now = Instant::now();
         let get_due_time = |entry: &OutboxEntry| {
             let delay = get_verification_delay(entry).unwrap_or_default();
@@ -258,84 +267,20 @@ impl OutputQueue {
         let Some(class) = schedule.select_class(&due_classes, now) else {
             return Ok(next_due_time);
         };
-        let (mut completed, mut failed) = (Vec::new(), Vec::new());
         entries.retain(|entry| classify_entry(entry) == class);
-        if let Some(lease) = &self.lease
+        let is_shared = batch::is_shared(&entries[0].message);
+        entries.retain(|entry| batch::is_shared(&entry.message) == is_shared);
+        if let Some(lease) = self.get_lease(&entries)
             && !lease.acquire(&entries).await
         {
             return Ok(Some(Instant::now() + lease::RETRY_INTERVAL));
         }
-        let entries = self.outbox.record_attempts(entries).await?;
-        let results = match &self.lease {
-            Some(lease) => lease.hold_during(self.send_entries(&entries)).await,
-            None => self.send_entries(&entries).await,
-        };
+        let (entry_count, results) = self.send_batch(entries).await?;
         schedule.record_duration(class, now, Instant::now());
-        schedule.record_results(class, entries.len(), &results);
-        for (mut entry, result) in entries.into_iter().zip(results) {
-            match result {
-                Ok(()) => completed.push(entry),
-                Err(kind) => {
-                    entry.is_refused |= kind == FailureKind::Refused;
-                    failed.push(entry);
-                }
-            }
+        if !results.is_empty() {
+            schedule.record_results(class, entry_count, &results);
         }
-        (self.lease.iter()).for_each(|lease| lease.finish_batch(&completed));
-        self.outbox.record_results(completed, failed).await?;
         Ok(Some(Instant::now()))
-    }
-
-    /// Returns the results of a prefix of `entries`. It stops when the receiver is unavailable or a
-    /// retry fails, but a new alert's failure delays no other.
-    async fn send_entries(&self, entries: &[OutboxEntry]) -> Vec<Result<(), FailureKind>> {
-        let (mut results, has_logged) = (Vec::new(), AtomicBool::new(false));
-        let send_batch = async |batch: &[OutboxEntry]| {
-            let messages = batch
-                .iter()
-                .map(|entry| LinkedMessage::new(&entry.message, &self.page_url));
-            let messages = Vec::from_iter(messages);
-            let Err(failure) = self.sender.send_batch(&messages).await else {
-                self.sent_count.fetch_add(batch.len() as u64, Relaxed);
-                return Ok(());
-            };
-            if !has_logged.swap(true, Relaxed) {
-                let (alert, error) = (
-                    batch[0].message.format_key(),
-                    format!("{:#}", failure.error),
-                );
-                let output = &self.name;
-                tracing::warn!(output, alert, error, "delivery failed; retrying");
-            }
-            self.failure_count.fetch_add(1, Relaxed);
-            Err(failure.kind)
-        };
-        while results.len() < entries.len() {
-            let remaining = &entries[results.len()..];
-            let batch = &remaining[..remaining.len().min(self.sender.get_batch_limit())];
-            let started_at = Instant::now();
-            let result = send_batch(batch).await;
-            let is_unavailable = matches!(result, Err(FailureKind::Unavailable(_)));
-            if result.is_ok() {
-                results.extend(batch.iter().map(|_| result));
-            } else if batch.len() > 1 && !is_unavailable {
-                // Any entry may be the cause. The sender has lowered its limit to find out which.
-            } else if is_unavailable || batch[0].failure_count > 0 {
-                results.push(result);
-                break;
-            } else {
-                results.push(result);
-                // Only first attempts are concurrent, so a slow receiver is not overloaded for ever.
-                if started_at.elapsed() >= SLOW_FAILURE_DURATION {
-                    let mut requests = Vec::new();
-                    for batch in remaining[1..].chunks(1) {
-                        requests.push(send_batch(batch));
-                    }
-                    results.extend(join_all(requests).await);
-                }
-            }
-        }
-        results
     }
 }
 
@@ -356,12 +301,12 @@ fn collect_metrics(outputs: &[Arc<OutputQueue>]) -> Metrics {
             build_metric(
                 "output_delivered_alerts",
                 "Alerts that the receivers of outputs acknowledged",
-                |output| output.is_acknowledged.then_some(&output.sent_count),
+                |output| output.is_acknowledged.then_some(&*output.sent_count),
             ),
             build_metric(
                 "output_unacknowledged_alerts",
                 "Alerts that were sent over syslog, which has no acknowledgement",
-                |output| (!output.is_acknowledged).then_some(&output.sent_count),
+                |output| (!output.is_acknowledged).then_some(&*output.sent_count),
             ),
             build_metric("output_failures", "Failed delivery attempts", |output| {
                 Some(&output.failure_count)

@@ -1,13 +1,11 @@
 //! Runs the outputs of a node or a console, and replaces them at SIGHUP.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::future::join_all;
 use hmesh_alerts::{MessageKind, watch_fleet_problems};
 use hmesh_identity::Role;
 use hmesh_runtime::reload::{ConfigWatcher, log_reload_error};
@@ -21,8 +19,8 @@ use crate::lease::Lease;
 use crate::level_filter::LevelFilter;
 use crate::{OutputConfig, OutputQueue, Sender, Server, collect_metrics};
 
-/// How long a reload waits for the batches in progress. One that it interrupts is sent again.
-const BATCH_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a shutdown waits for the attempts in progress. One that it interrupts is sent again.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the outputs take from a configuration file.
 pub struct OutputSettings {
@@ -49,6 +47,8 @@ struct Supervisor {
     /// Set once the leases of this process can be used.
     is_connected: Arc<OnceCell<()>>,
     queues: Arc<Mutex<Vec<Arc<OutputQueue>>>>,
+    /// The last queue of each name and kind, whose lock and totals its successors share.
+    predecessors: BTreeMap<(String, MessageKind), Arc<OutputQueue>>,
     deliveries: JoinSet<()>,
     problem_watcher: JoinSet<()>,
 }
@@ -73,7 +73,15 @@ impl Supervisor {
                     .with_context(describe_output)?;
                 let (mesh, is_connected) = (self.mesh.clone(), self.is_connected.clone());
                 queue.lease = Some(Lease::new(mesh, queue.outbox.clone(), is_connected));
-                queues.push(Arc::new(queue));
+                let key = (config.name.clone(), kind);
+                if let Some(former) = self.predecessors.get(&key) {
+                    queue.batch_lock = former.batch_lock.clone();
+                    queue.sent_count = former.sent_count.clone();
+                    queue.failure_count = former.failure_count.clone();
+                }
+                let queue = Arc::new(queue);
+                self.predecessors.insert(key, queue.clone());
+                queues.push(queue);
             }
         }
         Ok(queues)
@@ -95,37 +103,35 @@ impl Supervisor {
         }
     }
 
+    /// Lets each queue finish and record its attempt in progress, and start no other.
+    fn stop_queues(&self) {
+        (self.queues.lock().iter()).for_each(|queue| queue.stop.cancel());
+    }
+
     /// Every output gets a new sender, which reads its files again. Its queue is on the disk.
-    async fn reload_outputs(&mut self, settings: &OutputSettings) -> anyhow::Result<()> {
-        let (queues, previous) = (self.build_queues(settings)?, self.queues.lock().clone());
-        let locks = (previous.iter())
-            .map(|queue| tokio::time::timeout(BATCH_DRAIN_TIMEOUT, queue.batch_lock.lock()));
-        let _guards = join_all(locks).await;
-        self.deliveries.shutdown().await;
-        for queue in &queues {
-            let name = queue.outbox.format_shared_name();
-            if let Some(former) =
-                (previous.iter()).find(|former| former.outbox.format_shared_name() == name)
-            {
-                (queue.sent_count).store(former.sent_count.load(Relaxed), Relaxed);
-                (queue.failure_count).store(former.failure_count.load(Relaxed), Relaxed);
-            }
-        }
+    fn reload_outputs(&mut self, settings: &OutputSettings) -> anyhow::Result<()> {
+        let queues = self.build_queues(settings)?;
+        self.stop_queues();
         self.start_queues(settings, queues);
         Ok(())
     }
 
-    /// Returns at the shutdown, which drops the deliveries, or when one of them panics.
+    /// Returns at the shutdown, or when a queue panics.
     async fn run(mut self, mut watcher: ConfigWatcher<OutputSettings>) -> anyhow::Result<()> {
         loop {
             let settings = tokio::select! {
-                settings = watcher.wait_for_reload() => settings,
-                Some(Err(error)) = self.deliveries.join_next() => return Err(error.into()),
-            };
+                           settings = watcher.wait_for_reload() => settings,
+                           Some(result) = self.deliveries.join_next() => {
+            result?;
+            continue;
+            }
+                       };
             let Some(settings) = settings else {
+                self.stop_queues();
+                _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, self.deliveries.join_all()).await;
                 return Ok(());
             };
-            match self.reload_outputs(&settings).await {
+            match self.reload_outputs(&settings) {
                 Ok(()) => tracing::info!(
                     output_count = settings.configs.len(),
                     "reloaded the outputs"
@@ -155,6 +161,7 @@ pub fn start_outputs(
         },
         is_connected: Arc::default(),
         queues: Arc::default(),
+        predecessors: BTreeMap::new(),
         deliveries: JoinSet::new(),
         problem_watcher: JoinSet::new(),
     };

@@ -1,25 +1,28 @@
 //! Sends each message as a plain-text e-mail.
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
+use lettre::Address;
 use lettre::message::header::{ContentType, HeaderName, HeaderValue};
 use lettre::message::{Mailbox, MessageBuilder};
 use lettre::transport::smtp::authentication::Credentials;
 use lettre::transport::smtp::client::{Certificate, CertificateStore, Tls, TlsParameters};
-use lettre::transport::smtp::extension::ClientId;
-use lettre::{AsyncSmtpTransport, AsyncTransport, Tokio1Executor};
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config::{OutputConfig, Protocol};
+use crate::progress::ConnectionProgress;
+use crate::smtp_session::MailServer;
 use crate::syslog::decode_host;
 use crate::text::{LinkedMessage, Template, replace_control};
-use crate::{CONNECT_TIMEOUT, DeliveryFailure, FailureKind, SEND_TIMEOUT};
+use crate::{DeliveryFailure, FailureKind};
 
 const DEFAULT_SUBJECT: &str = "{{ heading }}";
 const DEFAULT_BODY: &str =
     "{{ heading }}\n\n{% for line in lines %}{{ line }}\n{% endfor %}\n{{ url }}";
 
 pub struct SmtpSender {
-    transport: AsyncSmtpTransport<Tokio1Executor>,
+    server: MailServer,
+    recipients: Vec<Address>,
     /// Has the sender and the recipients.
     builder: MessageBuilder,
     domain: String,
@@ -43,7 +46,7 @@ fn build_tls_parameters(config: &OutputConfig, host: &str) -> anyhow::Result<Tls
 }
 
 impl SmtpSender {
-    pub fn new(config: &OutputConfig, host_name: &str) -> anyhow::Result<Self> {
+    pub fn new(config: &OutputConfig) -> anyhow::Result<Self> {
         let (url, protocol) = (&config.url.url, config.url.protocol);
         let host = decode_host(url)?;
         ensure!(
@@ -55,22 +58,17 @@ impl SmtpSender {
             Protocol::SmtpStartTls => (Tls::Required(build_tls_parameters(config, &host)?), 587),
             _ => (Tls::None, 25),
         };
-        let mut transport = AsyncSmtpTransport::<Tokio1Executor>::builder_dangerous(host)
-            .port(url.port().unwrap_or(default_port))
-            .hello_name(ClientId::Domain(host_name.to_owned()))
-            .timeout(Some(CONNECT_TIMEOUT))
-            .tls(tls);
-        match (config.user.clone(), config.password.clone()) {
-            (None, None) => {}
+        let credentials = match (config.user.clone(), config.password.clone()) {
+            (None, None) => None,
             (Some(user), Some(password)) => {
                 ensure!(
                     protocol != Protocol::Smtp,
                     "a password needs smtp+starttls:// or smtps://"
                 );
-                transport = transport.credentials(Credentials::new(user, password));
+                Some(Credentials::new(user, password))
             }
             _ => anyhow::bail!("user and password must be set together"),
-        }
+        };
         let from = parse_mailbox("from", config.from.as_deref().context("e-mail needs from")?)?;
         ensure!(
             !config.to.is_empty(),
@@ -85,8 +83,11 @@ impl SmtpSender {
             .from(from)
             .header(ContentType::TEXT_PLAIN)
             .raw_header(automatic);
+        let mut recipients = Vec::new();
         for recipient in &config.to {
-            builder = builder.to(parse_mailbox("to", recipient)?);
+            let mailbox = parse_mailbox("to", recipient)?;
+            recipients.push(mailbox.email.clone());
+            builder = builder.to(mailbox);
         }
         let mut document = json!({"subject": DEFAULT_SUBJECT, "body": DEFAULT_BODY});
         for (name, text) in config.template.iter().flatten() {
@@ -97,7 +98,12 @@ impl SmtpSender {
             document[name] = text.clone();
         }
         Ok(Self {
-            transport: transport.build(),
+            server: MailServer {
+                address: (host, url.port().unwrap_or(default_port)),
+                tls,
+                credentials,
+            },
+            recipients,
             builder,
             domain,
             template: Template::compile(document)?,
@@ -114,23 +120,43 @@ impl SmtpSender {
         Ok(builder.body(body.to_owned())?)
     }
 
-    pub async fn send_message(&self, linked: &LinkedMessage<'_>) -> Result<(), DeliveryFailure> {
+    /// Returns, for each recipient, the key under which its copy of the message `key` is recorded.
+    pub fn list_recipient_keys(&self, key: &str) -> Vec<String> {
+        let hash_address = |address: &Address| xxh3_64(address.to_string().as_bytes());
+        let hashes = self.recipients.iter().map(hash_address);
+        hashes.map(|hash| format!("{key}-to-{hash:016x}")).collect()
+    }
+
+    /// Sends the message to the recipients whose keys `accepted_keys` lacks, and adds those that get it.
+    /// Returns the permanent refusals if there is no other failure, and some recipient has the message.
+    pub async fn send_message(
+        &self,
+        linked: &LinkedMessage<'_>,
+        accepted_keys: &mut Vec<String>,
+        progress: &ConnectionProgress,
+    ) -> Result<Vec<DeliveryFailure>, DeliveryFailure> {
         let email = self
             .build_email(linked)
             .map_err(DeliveryFailure::from_refusal)?;
-        match tokio::time::timeout(SEND_TIMEOUT, self.transport.send(email)).await {
-            Ok(Ok(_)) => Ok(()),
-            Ok(Err(error)) if error.is_permanent() => {
-                Err(DeliveryFailure::from_refusal(error.into()))
+        let keys = self.list_recipient_keys(&linked.message.format_key());
+        let (keys, recipients): (Vec<_>, Vec<_>) = (keys.into_iter().zip(&self.recipients))
+            .filter(|(key, _)| !accepted_keys.contains(key))
+            .unzip();
+        let results = self
+            .server
+            .send_email(&email, &recipients, progress)
+            .await?;
+        let mut failures = Vec::new();
+        for (key, result) in keys.into_iter().zip(results) {
+            match result {
+                Ok(()) => accepted_keys.push(key),
+                Err(failure) => failures.push(failure),
             }
-            Ok(Err(error)) if error.is_transient() => Err(DeliveryFailure {
-                error: error.into(),
-                kind: FailureKind::Transient,
-            }),
-            Ok(Err(error)) => Err(DeliveryFailure::from_connect_error(error.into())),
-            Err(_) => Err(DeliveryFailure::from_connect_error(anyhow!(
-                "no reply within {SEND_TIMEOUT:?}"
-            ))),
+        }
+        let temporary = (failures.iter()).position(|failure| failure.kind != FailureKind::Refused);
+        match temporary.or(accepted_keys.is_empty().then_some(0)) {
+            Some(index) => Err(failures.swap_remove(index)),
+            None => Ok(failures),
         }
     }
 }

@@ -19,11 +19,9 @@ pub fn build_body(linked: &LinkedMessage) -> Value {
             source_type = "finding".to_owned();
         }
     }
+    truncate_evidence(&mut event);
     while measure_json(&event) > MAX_EVENT_BYTES {
-        match event.get_mut("evidence").and_then(Value::as_array_mut) {
-            Some(evidence) if !evidence.is_empty() => _ = evidence.pop(),
-            _ => shrink_longest_value(&mut event),
-        }
+        shrink_longest_value(&mut event);
     }
     json!({
         // A scheduled search covers the last minutes, and so would miss an alert of an earlier time.
@@ -37,6 +35,20 @@ pub fn build_body(linked: &LinkedMessage) -> Value {
 
 fn measure_json(value: &Value) -> usize {
     value.to_string().len()
+}
+
+/// Keeps the first items of `evidence` that fit in [`MAX_EVENT_BYTES`] beside the other fields of `event`.
+fn truncate_evidence(event: &mut Value) {
+    let Some(Value::Array(evidence)) = event.get_mut("evidence") else {
+        return;
+    };
+    let items = std::mem::take(evidence);
+    // The first item has no comma.
+    let mut byte_count = measure_json(event) - 1;
+    event["evidence"] = Value::from_iter(items.into_iter().take_while(|item| {
+        byte_count += measure_json(item) + 1;
+        byte_count <= MAX_EVENT_BYTES
+    }));
 }
 
 /// Makes the JSON of `value` shorter, unless it is no string, array or object.

@@ -25,6 +25,7 @@ use tokio_rustls::TlsConnector;
 use url::{Host, Url};
 
 use super::cef::format_cef;
+use super::progress::ConnectionProgress;
 use super::text::LinkedMessage;
 use super::udp::send_datagrams;
 use super::{
@@ -98,13 +99,19 @@ impl SyslogSender {
         matches!(self.transport, SyslogTransport::Udp)
     }
 
-    pub async fn send_batch(&self, entries: &[LinkedMessage<'_>]) -> Result<(), DeliveryFailure> {
+    pub async fn send_batch(
+        &self,
+        entries: &[LinkedMessage<'_>],
+        progress: &ConnectionProgress,
+    ) -> Result<(), DeliveryFailure> {
         let frames = Vec::from_iter(entries.iter().map(|entry| self.format_frame(entry)));
+        progress.start_connecting();
         let addresses = self.resolve_addresses().await?;
         if self.is_udp() {
+            progress.finish_connecting();
             return send_datagrams(&addresses, &frames).await;
         }
-        let send = |frames, hold_time| self.send_frames(&addresses, frames, hold_time);
+        let send = |frames, hold_time| self.send_frames(&addresses, frames, hold_time, progress);
         let result = match self.protocol.is_relp() {
             true => send(frames, Duration::ZERO).await,
             false => deliver_frames(frames, &self.needs_long_hold, send).await,
@@ -131,6 +138,7 @@ impl SyslogSender {
         addresses: &[SocketAddr],
         frames: Vec<String>,
         hold_time: Duration,
+        progress: &ConnectionProgress,
     ) -> Result<Duration, DeliveryFailure> {
         let mut stream =
             (connect_stream(addresses).await).map_err(DeliveryFailure::from_connect_error)?;
@@ -141,9 +149,13 @@ impl SyslogSender {
                 let tls_stream =
                     run_with_timeout(CONNECT_TIMEOUT, "TLS handshake", handshake).await;
                 let tls_stream = tls_stream.map_err(DeliveryFailure::from_connect_error)?;
+                progress.finish_connecting();
                 self.exchange_frames(tls_stream, frames, hold_time).await?
             }
-            _ => self.exchange_frames(&mut stream, frames, hold_time).await?,
+            _ => {
+                progress.finish_connecting();
+                self.exchange_frames(&mut stream, frames, hold_time).await?
+            }
         }
         if !self.protocol.is_relp() {
             run_with_timeout(SEND_TIMEOUT, "acknowledgement", wait_until_closed(&stream)).await?;

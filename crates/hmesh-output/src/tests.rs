@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::sync::mpsc;
 use tokio_rustls::TlsAcceptor;
 
+use super::text::LinkedMessage;
 use super::*;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);

@@ -28,6 +28,8 @@ pub fn build_http_client(
     let mut builder = reqwest::Client::builder()
         .use_preconfigured_tls(build_client_config(ca_file)?)
         .connect_timeout(crate::CONNECT_TIMEOUT)
+        // A request on an idle connection to a receiver that has vanished fails only at its timeout.
+        .pool_idle_timeout(std::time::Duration::from_secs(1))
         .redirect(reqwest::redirect::Policy::none())
         .user_agent(concat!("hmesh/", env!("CARGO_PKG_VERSION")));
     // A proxy from the environment would read the tokens in a plaintext request.

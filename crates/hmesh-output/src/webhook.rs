@@ -3,12 +3,15 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
-use reqwest::StatusCode;
-use reqwest::header::{HeaderMap, HeaderName, RETRY_AFTER};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use reqwest::header::{CONTENT_LENGTH, HeaderMap, HeaderName, RETRY_AFTER};
+use reqwest::{Body, Request, StatusCode};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use url::Url;
 
+use super::progress::ConnectionProgress;
 use super::text::{LinkedMessage, Template};
 use super::webhook_body::build_body;
 use super::{DeliveryFailure, FailureKind, OutputConfig, SEND_TIMEOUT, WebhookFormat, quote_reply};
@@ -34,6 +37,19 @@ pub struct WebhookSender {
     headers: HeaderMap,
     /// The earliest time of the next request.
     next_request: Mutex<Instant>,
+}
+
+/// Returns `request` with a body that updates `progress`. The client reads it once it has a connection.
+fn track_connection(mut request: Request, progress: &ConnectionProgress) -> Request {
+    let bytes = request.body().and_then(Body::as_bytes).unwrap_or_default();
+    let (bytes, progress) = (Bytes::copy_from_slice(bytes), progress.clone());
+    (request.headers_mut()).insert(CONTENT_LENGTH, bytes.len().into());
+    progress.start_connecting();
+    *request.body_mut() = Some(Body::wrap(Full::new(bytes).map_frame(move |frame| {
+        progress.finish_connecting();
+        frame
+    })));
+    request
 }
 
 impl WebhookSender {
@@ -82,7 +98,11 @@ impl WebhookSender {
             .fold(reply, |reply, secret| reply.replace(secret, "[redacted]"))
     }
 
-    pub async fn send_message(&self, linked: &LinkedMessage<'_>) -> Result<(), DeliveryFailure> {
+    pub async fn send_message(
+        &self,
+        linked: &LinkedMessage<'_>,
+        progress: &ConnectionProgress,
+    ) -> Result<(), DeliveryFailure> {
         self.wait_for_rate_limit().await;
         let request = (self.client.post(self.url.clone()))
             .headers(self.headers.clone())
@@ -95,8 +115,13 @@ impl WebhookSender {
                 .map_err(DeliveryFailure::from_refusal)?,
             (None, None) => linked.to_json(),
         });
+        let response = async {
+            self.client
+                .execute(track_connection(request.build()?, progress))
+                .await
+        };
         // The URL of a webhook is often its secret.
-        let response = request.send().await.map_err(|error| {
+        let response = response.await.map_err(|error| {
             let error = error.without_url();
             match error.is_connect() {
                 true => DeliveryFailure::from_connect_error(error.into()),

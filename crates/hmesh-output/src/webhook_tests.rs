@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use super::tests::{
     build_config, build_queue, get_page_url, open_store, run_until, wait_for_count,
 };
+use super::text::LinkedMessage;
 use super::*;
 use hmesh_alerts::StoredAlert;
 
@@ -190,6 +191,17 @@ async fn each_format_has_its_envelope_and_keeps_log_text_as_text() {
     assert!(run["text"].as_str().unwrap().contains("[a](http://b)"));
 }
 
+/// A truncation that measures the event again for each item would serialize about a terabyte.
+#[test]
+fn a_splunk_event_keeps_as_many_of_a_great_many_evidence_items_as_fit() {
+    let mut alert = build_alert("a", 1);
+    alert.evidence = vec![alert.evidence[0].clone(); 100_000];
+    let message = StoredAlert::new(1, alert, hmesh_proto::Timestamp(0)).into();
+    let event = splunk::build_body(&LinkedMessage::new(&message, &get_page_url()))["event"].take();
+    let free_bytes = splunk::MAX_EVENT_BYTES - event.to_string().len();
+    assert!(free_bytes <= event["evidence"][0].to_string().len());
+}
+
 #[tokio::test]
 async fn a_splunk_event_has_the_time_of_sending_and_fits_the_limit_of_field_extraction() {
     let mut alerts = ["long evidence", "long text"].map(|name| build_alert(name, 1));
@@ -270,7 +282,10 @@ async fn the_error_of_a_refused_request_quotes_the_reply_without_secrets() {
     let stored = StoredAlert::new(1, build_alert("a", 1), hmesh_proto::Timestamp(0));
     let result = WebhookSender::new(&fixture.config)
         .unwrap()
-        .send_message(&LinkedMessage::new(&stored.into(), &get_page_url()))
+        .send_message(
+            &LinkedMessage::new(&stored.into(), &get_page_url()),
+            &Default::default(),
+        )
         .await;
     let message = result.err().unwrap().error.to_string();
     let expected =
