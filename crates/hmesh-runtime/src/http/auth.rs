@@ -132,15 +132,12 @@ impl Accounts {
     fn find_proxy_user(&self, request: &Request, address: IpAddr) -> Option<Cow<'_, Account>> {
         let is_trusted = |listed: &IpAddr| listed.to_canonical() == address.to_canonical();
         let proxy = (self.proxy.as_ref()).filter(|proxy| proxy.addresses.iter().any(is_trusted))?;
-        // A browser adds the proxy's cookie to the requests of any other page too.
-        let is_cross_site = (request.headers().get("sec-fetch-site"))
-            .is_some_and(|site| site != "same-origin" && site != "none");
         // A proxy that appends would leave the client's own value in place.
         let [name] = Vec::from_iter(request.headers().get_all(&proxy.user_header))[..] else {
             return None;
         };
         let name = str::from_utf8(name.as_bytes()).ok()?.trim();
-        if is_cross_site
+        if may_be_cross_site(request.headers())
             || SHARED_ACCOUNT_NAMES.contains(&name)
             || !(1..=UserName::MAX_CHARACTERS).contains(&name.chars().count())
         {
@@ -212,6 +209,24 @@ impl Accounts {
                 (error, Some(first_account.name.clone()))
             })
     }
+}
+
+/// Whether a page of another site may have caused the request with `headers`. A browser adds the proxy's
+/// credentials to that too.
+///
+/// Over plain HTTP it sends no `Sec-Fetch-Site`, and for an image neither `Origin` nor `Referer`. But
+/// another site cannot send the type of JSON without a CORS preflight, which this server never grants.
+/// The page sends that type in every request.
+fn may_be_cross_site(headers: &HeaderMap) -> bool {
+    if let Some(site) = headers.get("sec-fetch-site") {
+        return site != "same-origin" && site != "none";
+    }
+    let is_browser = headers.contains_key(header::ORIGIN)
+        || (headers.get(header::USER_AGENT))
+            .is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/"));
+    is_browser
+        && (headers.get(header::CONTENT_TYPE))
+            .is_none_or(|media_type| media_type != "application/json")
 }
 
 /// Fails if two accounts of `config` conflict.
