@@ -56,6 +56,9 @@ pub struct BlockTable {
     pub records: Vec<Arc<BlockRecord>>,
     /// The ids of the automatic blocks among them that an annotation or an exemption suppresses.
     pub suppressed_ids: BTreeSet<u32>,
+    /// The annotations of the snapshot.
+    pub annotations: Vec<Arc<SharedAnnotation>>,
+    exemptions: Exemptions,
 }
 
 impl BlockTable {
@@ -101,7 +104,14 @@ impl BlockTable {
             blocks,
             records,
             suppressed_ids,
+            annotations: snapshot.annotations,
+            exemptions,
         }
+    }
+
+    /// Returns why the table omits every block of the canonical `value`, if it does.
+    pub fn find_exemption(&self, value: &str) -> Option<String> {
+        self.exemptions.check_value(value).err()
     }
 
     /// Iterates over the fields that may have blocks.

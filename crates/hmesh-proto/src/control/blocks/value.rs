@@ -80,6 +80,7 @@ pub fn canonicalize_block_value(field: &str, value: &str) -> Result<String, Stri
 }
 
 /// Networks without overlaps, sorted.
+#[derive(Default)]
 struct NetworkSet(Vec<IpNet>);
 
 impl NetworkSet {
@@ -96,6 +97,7 @@ impl NetworkSet {
 }
 
 /// What no block may cover.
+#[derive(Default)]
 pub struct Exemptions {
     listed_networks: NetworkSet,
     listed_names: BTreeSet<String>,

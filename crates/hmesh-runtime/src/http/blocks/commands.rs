@@ -1,15 +1,16 @@
 //! The commands behind the blocks: which sites have each, and an analyst's new one.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
 use axum::{Extension, Json};
-use hmesh_alerts::{ApiError, UserName};
+use hmesh_alerts::{ApiError, Suppressions, UserName};
 use hmesh_proto::{
-    BlockList, BlockRecord, ControlCommand, REPORTED_BLOCK_COUNT, SiteReport, Timestamp, Unblocks,
-    canonicalize_block_field, canonicalize_block_value,
+    BlockList, BlockRecord, ControlCommand, REPORTED_BLOCK_COUNT, SharedAnnotation, SiteReport,
+    Timestamp, Unblocks, canonicalize_block_field, canonicalize_block_value, parse_network,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -28,10 +29,16 @@ struct SiteRecords<'a> {
     report: &'a SiteReport,
     /// A site reports only its newest automatic blocks. Those with an earlier event time count as applied.
     applied_before_ms: Option<i64>,
+    /// `None` if no node of the site has made an annotation.
+    suppressions: Option<Suppressions>,
 }
 
 impl<'a> SiteRecords<'a> {
-    fn new(report: &'a SiteReport, event_times_ms: &HashMap<u32, i64>) -> Self {
+    fn new(
+        report: &'a SiteReport,
+        event_times_ms: &HashMap<u32, i64>,
+        annotations: &[Arc<SharedAnnotation>],
+    ) -> Self {
         let ids = report.health.block_ids.iter();
         let mut times_ms = Vec::from_iter(ids.filter_map(|id| event_times_ms.get(id).copied()));
         times_ms.sort_unstable();
@@ -40,6 +47,10 @@ impl<'a> SiteRecords<'a> {
         Self {
             report,
             applied_before_ms,
+            suppressions: (annotations
+                .iter()
+                .any(|shared| shared.signer.site_name == report.site))
+            .then(|| Suppressions::new(annotations, &report.site)),
         }
     }
 
@@ -54,25 +65,72 @@ impl<'a> SiteRecords<'a> {
     }
 }
 
-/// Returns the names of the sites in the scope of `record` that have it, or else lack it.
-fn list_sites<'a>(
-    sites: &[SiteRecords<'a>],
-    record: &BlockRecord,
-    has_record: bool,
-) -> Vec<&'a str> {
-    (sites.iter())
-        .filter(|site| {
-            record.applies_to(&site.report.site) && site.has_record(record) == has_record
-        })
-        .map(|site| site.report.site.as_str())
-        .collect()
+/// The sites in the scope of a record, by whether they have it.
+#[derive(Default)]
+struct Delivery<'a> {
+    applied: Vec<&'a str>,
+    /// These have it, but a node that their root cannot reach may not.
+    unconfirmed: Vec<&'a str>,
+    lacking: Vec<&'a str>,
+    /// A mute that was set there suppresses this automatic block.
+    muted: Vec<&'a str>,
 }
 
-/// Lists the blocks that have a value in force, and the unblocks that a site lacks, newest first.
+impl<'a> Delivery<'a> {
+    fn new(sites: impl Iterator<Item = &'a SiteRecords<'a>>, record: &BlockRecord) -> Self {
+        let mut delivery = Self::default();
+        for site in sites.filter(|site| record.applies_to(&site.report.site)) {
+            let has_node_down = site.report.health.problem_counts.get("node_down") > Some(&0);
+            let is_muted = (site.suppressions.as_ref().zip(record.alert.as_ref()))
+                .is_some_and(|(suppressions, alert)| suppressions.covers_alert(alert));
+            let names = match (site.has_record(record), has_node_down) {
+                _ if is_muted => &mut delivery.muted,
+                (true, false) => &mut delivery.applied,
+                (true, true) => &mut delivery.unconfirmed,
+                (false, _) => &mut delivery.lacking,
+            };
+            names.push(&site.report.site);
+        }
+        delivery
+    }
+}
+
+/// The field and the value whose commands are requested.
+struct Selection {
+    field: String,
+    value: String,
+    /// The networks that contain `value`.
+    supernets: HashSet<String>,
+}
+
+impl Selection {
+    fn new(field: &str, value: &str) -> Result<Self, String> {
+        let field = canonicalize_block_field(field)?;
+        let value = canonicalize_block_value(&field, value)?;
+        let network = parse_network(&value).filter(|_| field.ends_with(".ip"));
+        let networks = std::iter::successors(network, |network| network.supernet());
+        let supernets = networks
+            .skip(1)
+            .map(|network| network.to_string())
+            .collect();
+        Ok(Self {
+            field,
+            value,
+            supernets,
+        })
+    }
+
+    fn is_affected_by(&self, field: &str, value: &str) -> bool {
+        self.field == field && (self.value == value || self.supernets.contains(value))
+    }
+}
+
+/// Lists the unexpired blocks that have no unblock, and the unblocks that a node may lack, newest first.
 fn describe_commands(
     BlockView { table, unix_ms }: &BlockView,
     sites: &[SiteReport],
-    selected: Option<(String, String)>,
+    rule_version: &str,
+    selection: Option<Selection>,
 ) -> Vec<Value> {
     let (unblocks, mut commands) = (Unblocks::new(&table.records), Vec::new());
     let event_times_ms = (table.records.iter())
@@ -81,25 +139,40 @@ fn describe_commands(
     let sites = &Vec::from_iter(
         sites
             .iter()
-            .map(|report| SiteRecords::new(report, &event_times_ms)),
+            .map(|report| SiteRecords::new(report, &event_times_ms, &table.annotations)),
     );
     let get_creation_ms =
         |record: &BlockRecord| record.get_event_time_ms().unwrap_or(record.issued_at_ms);
     let mut records = Vec::from_iter(table.records.iter().rev());
     records.retain(|record| record.alert.is_none() || !table.suppressed_ids.contains(&record.id));
     records.sort_by_key(|record| Reverse(get_creation_ms(record)));
+    let is_selected = |record: &BlockRecord, value: &str| {
+        (selection.as_ref())
+            .is_none_or(|selection| selection.is_affected_by(&record.list.field, value))
+    };
+    // Only for these does it matter whether an unreachable node has the unblock.
+    let mut ended_values = HashSet::new();
+    for record in (records.iter()).filter(|record| record.expires_at_ms > Some(*unix_ms)) {
+        let values = (record.list.values.iter())
+            .filter(|value| is_selected(record, value) && unblocks.has_ended(record, value));
+        ended_values.extend(values.map(|value| (&record.list.field, value)));
+    }
     for record in records {
-        let (field, lacking) = (&record.list.field, list_sites(sites, record, false));
-        let is_current = |value: &str| match record.expires_at_ms {
+        let (field, delivery) = (&record.list.field, Delivery::new(sites.iter(), record));
+        let is_current = |value: &String| match record.expires_at_ms {
             Some(end_ms) => end_ms > *unix_ms && !unblocks.has_ended(record, value),
-            None => !lacking.is_empty(),
+            None => {
+                !delivery.lacking.is_empty()
+                    || !delivery.unconfirmed.is_empty() && ended_values.contains(&(field, value))
+            }
         };
-        let values = Vec::from_iter(record.list.values.iter().filter(|value| {
-            (selected.as_ref()).is_none_or(|key| (&key.0, &key.1) == (field, value))
-                && is_current(value)
-        }));
-        if !values.is_empty() && commands.len() < MAX_LISTED_COMMANDS {
-            commands.push(json!({
+        let (exempt_values, values): (Vec<_>, Vec<_>) = (record.list.values.iter())
+            .filter(|value| is_selected(record, value) && is_current(value))
+            .partition(|value| {
+                record.expires_at_ms.is_some() && table.find_exemption(value).is_some()
+            });
+        let describe = |values: &[&String], delivery: &Delivery, exemption: Option<String>| {
+            json!({
                 "action": if record.expires_at_ms.is_some() { "block" } else { "unblock" },
                 "field": field,
                 "values": values[..values.len().min(MAX_LISTED_VALUES)],
@@ -109,11 +182,34 @@ fn describe_commands(
                 "created_by": record.created_by,
                 "reason": record.list.reason,
                 "alert_id": record.alert.as_ref().map(|alert| &alert.id),
-                "applied_sites": list_sites(sites, record, true),
-                "lacking_sites": lacking,
-            }));
+                "sites": record.site_names,
+                "applied_sites": delivery.applied,
+                "unconfirmed_sites": delivery.unconfirmed,
+                "lacking_sites": delivery.lacking,
+                "muted_sites": delivery.muted,
+                "exemption": exemption,
+            })
+        };
+        if !values.is_empty() {
+            commands.push(describe(&values, &delivery, None));
+        }
+        if let Some(value) = exempt_values.first() {
+            // The pack lifts the block, so it can remain in force only under another pack.
+            let other_sites = sites.iter().filter(|site| {
+                site.has_record(record) && site.report.rule_version.as_deref() != Some(rule_version)
+            });
+            let delivery = Delivery::new(other_sites, record);
+            commands.push(describe(
+                &exempt_values,
+                &delivery,
+                table.find_exemption(value),
+            ));
+        }
+        if commands.len() >= MAX_LISTED_COMMANDS {
+            break;
         }
     }
+    commands.truncate(MAX_LISTED_COMMANDS);
     commands
 }
 
@@ -121,19 +217,20 @@ pub async fn list_commands(
     State(blocks): BlocksState,
     parameters: Parameters,
 ) -> Result<Json<Value>, ApiError> {
-    let selected = match parameters.get_optional("value") {
-        Some(value) => {
-            let field = canonicalize_block_field(parameters.get_required("field")?);
-            let key = field.and_then(|field| {
-                canonicalize_block_value(&field, value).map(|value| (field, value))
-            });
-            Some(key.map_err(ApiError::bad_request)?)
-        }
+    let selection = match parameters.get_optional("value") {
+        Some(value) => Some(
+            Selection::new(parameters.get_required("field")?, value)
+                .map_err(ApiError::bad_request)?,
+        ),
         None => None,
     };
     let view = blocks.load_view().await?;
-    let sites = blocks.mesh.run_query(|mesh| mesh.get_fleet());
-    let commands = run_blocking(move || describe_commands(&view, &sites, selected)).await?;
+    let (sites, status) = blocks
+        .mesh
+        .run_query(|mesh| (mesh.get_fleet(), mesh.get_status()));
+    let commands =
+        run_blocking(move || describe_commands(&view, &sites, &status.rule_version, selection))
+            .await?;
     Ok(Json(json!({ "commands": commands })))
 }
 
