@@ -26,7 +26,7 @@ const MAX_FIELD_COUNT: usize = 16;
 /// Longer hosts and field values are left out of an incident. It fits the longest domain name.
 const MAX_VALUE_BYTES: usize = 256;
 /// Far above the mesh's detection latency plus a log shipper's usual batching.
-const LATE_THRESHOLD_MS: i64 = 60_000;
+pub(crate) const LATE_THRESHOLD_MS: i64 = 60_000;
 
 /// The `group-by` fields of a rule and their values.
 pub type Entity = BTreeMap<String, String>;
@@ -69,7 +69,7 @@ impl IncidentState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertFlag {
-    /// It arrived more than a minute after its `event_time`.
+    /// It arrived more than a minute after its `event_time`. If it is older than the store, its decision did.
     Late,
     /// Its `event_time` precedes the last change of its rule.
     Retroactive,
@@ -291,6 +291,12 @@ impl Incident {
 
     fn add_event(&mut self, rule: &str, host: &Option<String>, fields: &BTreeMap<String, String>) {
         self.related.add_event(&self.entity, host, fields);
+        // An account's events may have its name with a domain.
+        for (field, value) in fields {
+            if self.entity.get(field).is_some_and(|own| own != value) {
+                self.related.add_values(field, [value]);
+            }
+        }
         self.add_unlisted_values(rule, fields.values().chain(host));
     }
 

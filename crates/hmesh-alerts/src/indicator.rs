@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 
+use hmesh_correlate::remove_domain;
 use ipnet::IpNet;
 use regex::Regex;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,13 @@ static ADDRESS_LIKE: LazyLock<Regex> = LazyLock::new(|| {
 static DOMAIN: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(r"^(?:\*?\.)?((?:[\w-]+\.)+\p{L}[\w-]+)\.?(?::[0-9]+)?(?:/.*)?$")
 });
+
+/// `DOMAIN\user` or `user@domain`, as opposed to a path or a URL.
+static QUALIFIED_ACCOUNT: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"^[\w. -]+\\+[^\\/:]+$|^[^\\/:@\s]+@[\w.-]+$"));
+/// A run of bytes outside ASCII, as sshd, web servers and Zeek escape them.
+static ESCAPED_BYTES: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"(?:\\+(?:[23][0-7]{2}|x[89a-fA-F][0-9a-fA-F]))+"));
 
 /// What an [`Indicator`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -108,6 +116,34 @@ pub fn refang_text(text: &str) -> String {
     })
 }
 
+/// Returns `text` with each run of [`ESCAPED_BYTES`] decoded, if that run is UTF-8.
+fn decode_escaped_bytes(text: &str) -> String {
+    let decode_run = |captures: &regex::Captures| {
+        let escapes = captures[0].split('\\').filter(|escape| !escape.is_empty());
+        let bytes = escapes.filter_map(|escape| match escape.strip_prefix('x') {
+            Some(digits) => u8::from_str_radix(digits, 16).ok(),
+            None => u8::from_str_radix(escape, 8).ok(),
+        });
+        String::from_utf8(bytes.collect()).unwrap_or_else(|_| captures[0].to_owned())
+    };
+    ESCAPED_BYTES.replace_all(text, decode_run).into_owned()
+}
+
+/// Iterates over `text` without the punctuation of a sentence around it, the longest result first.
+/// Square brackets and colons may belong to an IPv6 address.
+fn iter_unpunctuated(text: &str) -> impl Iterator<Item = &str> {
+    let is_quote = |character| {
+        QUOTE_PAIRS
+            .iter()
+            .any(|pair| pair.0 == character || pair.1 == character)
+    };
+    ["(){},;!?.", "(){},;!?.[]", "(){},;!?.[]:"]
+        .into_iter()
+        .map(move |punctuation| {
+            text.trim_matches(|character| is_quote(character) || punctuation.contains(character))
+        })
+}
+
 /// Returns the host of the URL `text`, unless other values are joined to its scheme or its host.
 fn find_url_host(text: &str) -> Option<String> {
     let (scheme, rest) = text.split_once("://")?;
@@ -118,10 +154,11 @@ fn find_url_host(text: &str) -> Option<String> {
 }
 
 impl Indicator {
-    /// Removes the spaces, quotes and defanging of `text`, and nothing else.
+    /// Removes the spaces, quotes, defanging and byte escapes of `text`, and nothing else.
     pub fn unwrap_text(text: &str) -> Result<Self, IndicatorError> {
         let text = trim_invisible(text);
         let value = refang_text(trim_invisible(remove_quotes(text).unwrap_or(text)));
+        let value = decode_escaped_bytes(&value);
         let kind = match &value {
             value if value.is_empty() => return Err(IndicatorError::Empty),
             value if value.parse::<IpAddr>().is_ok() => IndicatorKind::Address,
@@ -132,8 +169,31 @@ impl Indicator {
     }
 
     /// Like [`Self::unwrap_text`], and reduces a URL, a wildcard domain or a host with a port to the host.
+    /// It removes the punctuation around an address, a network, a name or an account with a domain.
     pub fn recognise_text(text: &str) -> Result<Self, IndicatorError> {
-        let Self { mut value, .. } = Self::unwrap_text(text)?;
+        let Self { value, .. } = Self::unwrap_text(text)?;
+        let whole = Self::classify_value(value.clone());
+        if whole
+            .as_ref()
+            .is_ok_and(|whole| whole.kind != IndicatorKind::Text)
+        {
+            return whole;
+        }
+        let inner = Vec::from_iter(
+            iter_unpunctuated(&value).map(|inner| Self::classify_value(inner.to_owned())),
+        );
+        let is_recognised = |indicator: &&Self| {
+            indicator.kind != IndicatorKind::Text || indicator.get_account().is_some()
+        };
+        match inner.iter().flatten().find(is_recognised) {
+            Some(indicator) => Ok(indicator.clone()),
+            None => {
+                whole.and_then(|whole| inner.into_iter().find(Result::is_err).unwrap_or(Ok(whole)))
+            }
+        }
+    }
+
+    fn classify_value(mut value: String) -> Result<Self, IndicatorError> {
         if value.contains("://") {
             value = find_url_host(&value).ok_or(IndicatorError::InvalidUrl(value))?;
         }
@@ -148,8 +208,14 @@ impl Indicator {
         let host = bracketed
             .or(before_path.map(|(host, _)| host))
             .unwrap_or(&value);
-        let address =
-            (host.parse::<IpAddr>().ok()).or_else(|| Some(host.parse::<SocketAddr>().ok()?.ip()));
+        let without_zone = host
+            .split_once('%')
+            .filter(|(address, _)| address.contains(':'));
+        let address = (without_zone
+            .map_or(host, |(address, _)| address)
+            .parse::<IpAddr>()
+            .ok())
+        .or_else(|| Some(host.parse::<SocketAddr>().ok()?.ip()));
         let (value, kind) = if let Some(address) = address {
             (address.to_canonical().to_string(), IndicatorKind::Address)
         } else if let Ok(network) = value.parse::<IpNet>() {
@@ -167,15 +233,22 @@ impl Indicator {
         Ok(Self { value, kind })
     }
 
-    /// Returns the spellings that an event can have: the value in lower case, and the ASCII form of an
-    /// international domain name.
-    pub(crate) fn list_spellings(&self) -> Vec<String> {
+    /// Returns the `user` of `DOMAIN\user` or `user@domain`, in lower case.
+    pub(crate) fn get_account(&self) -> Option<String> {
+        (QUALIFIED_ACCOUNT.is_match(&self.value)).then(|| remove_domain(&self.value).to_lowercase())
+    }
+
+    /// Returns the ASCII form of an international domain name.
+    pub(crate) fn get_ascii_name(&self) -> Option<String> {
         let is_international = self.kind == IndicatorKind::Name && !self.value.is_ascii();
-        let ascii = is_international
-            .then(|| Host::parse(&self.value).ok())
-            .flatten();
-        let ascii = ascii.map(|host| host.to_string());
-        Vec::from_iter([self.value.to_lowercase()].into_iter().chain(ascii))
+        is_international.then(|| Some(Host::parse(&self.value).ok()?.to_string()))?
+    }
+
+    /// Returns the one or two spellings that an event can have: the value in lower case, and
+    /// [`Self::get_account`] or [`Self::get_ascii_name`].
+    pub(crate) fn list_spellings(&self) -> Vec<String> {
+        let other = self.get_account().or_else(|| self.get_ascii_name());
+        Vec::from_iter([self.value.to_lowercase()].into_iter().chain(other))
     }
 }
 
@@ -198,6 +271,10 @@ mod tests {
                     "203.0.113.9/gate.php",
                     "hxxps[://]203.0.113[.]9:8443/a?b=c",
                     "::FFFF:203.0.113.9",
+                    "203.0.113.9.",
+                    "(203.0.113.9)",
+                    "(“203.0.113[.]9:22”),",
+                    "[203.0.113.9]:",
                 ][..],
             ),
             (
@@ -206,6 +283,8 @@ mod tests {
                 &[
                     "2001[:]DB8:0::9",
                     "[2001:db8::9]:22",
+                    "([2001:db8::9]:22).",
+                    "2001:db8::9%eth0",
                     "http://[2001:db8::9]/",
                 ],
             ),
@@ -221,7 +300,17 @@ mod tests {
                     "<hXXp://user@EVIL[.]example/a,b>",
                 ],
             ),
-            ("ops@corp.example", Text, &["ops[at]corp[.]example"]),
+            (
+                "ops@corp.example",
+                Text,
+                &["ops[at]corp[.]example", "(ops@corp.example)."],
+            ),
+            (
+                "bjørn",
+                Text,
+                &[r"bj\303\270rn", r"bj\\303\\270rn", r"bj\xC3\xb8rn"],
+            ),
+            ("(null)", Text, &["(null)"]),
             (r"CORP\j.doe", Text, &[r"CORP\j.doe"]),
             ("/.env", Text, &["/.env"]),
             ("Jane Doe", Text, &["\"Jane Doe\""]),
@@ -256,6 +345,21 @@ mod tests {
             Indicator::recognise_text("\" \""),
             Err(IndicatorError::Empty)
         );
+    }
+
+    #[test]
+    fn an_account_with_a_domain_is_also_spelled_without_it() {
+        for (text, expected) in [
+            (r"CORP\Jon.Doe", &[r"corp\jon.doe", "jon.doe"][..]),
+            (r"CORP\\jon", &[r"corp\\jon", "jon"]),
+            ("jon@corp.example", &["jon@corp.example", "jon"]),
+            (r"c:\temp\a.exe", &[r"c:\temp\a.exe"]),
+        ] {
+            assert_eq!(
+                Indicator::recognise_text(text).unwrap().list_spellings(),
+                expected
+            );
+        }
     }
 
     #[test]

@@ -42,6 +42,7 @@ mod versions;
 
 pub use alert_evidence::AlertLink;
 pub use busy_keys::BusyKeys;
+pub use derivation::remove_domain;
 pub use engine::{
     Engine, FactUse, Limits, RepeatQuery, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery,
     Statistics, SurplusSearch, TopKeysQuery,

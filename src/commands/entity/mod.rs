@@ -130,6 +130,9 @@ fn print_report(report: &EntityReport) -> std::io::Result<()> {
     if report.kind.is_some() {
         writeln!(output, "searched for: {}", format_fields(&report.entity))?;
     }
+    for spelling in &report.other_spellings {
+        writeln!(output, "also searched for: {}", format_fields(spelling))?;
+    }
     writeln!(output, "events: {bound}{}", report.event_count)?;
     if let Some(time) = report.scanned_since {
         writeln!(

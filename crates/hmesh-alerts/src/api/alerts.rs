@@ -15,6 +15,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
+use super::incidents::validate_search;
 use super::line_fetcher::LineRequest;
 use super::{ApiError, ApiState, LineFetcher, MAX_LIMIT, compute_deadline, resolve_limit};
 use crate::store::alerts::ProofLocation;
@@ -91,6 +92,7 @@ pub struct NewestParameters {
     before: Option<i64>,
     #[serde(default)]
     include_superseded: bool,
+    search: Option<String>,
     limit: Option<u64>,
 }
 
@@ -172,13 +174,22 @@ pub async fn list_newest_findings(
     let Query(NewestParameters {
         before,
         include_superseded,
+        search,
         limit,
     }) = parameters?;
     let (before, limit) = (before.unwrap_or(i64::MAX), resolve_limit(limit, MAX_LIMIT));
-    let page = store.read(move |connection| {
-        findings::list_newest_findings(connection, before, include_superseded, limit)
+    search.as_deref().map(validate_search).transpose()?;
+    let body = store.read(move |connection| {
+        let Some(search) = search else {
+            let page =
+                findings::list_newest_findings(connection, before, include_superseded, limit)?;
+            return Ok(json!({"findings": page}));
+        };
+        let (page, unsearched_before) =
+            findings::search_findings(connection, &search, before, include_superseded, limit)?;
+        Ok(json!({"findings": page, "unsearched_before": unsearched_before}))
     });
-    Ok(Json(json!({"findings": page.await?})))
+    Ok(Json(body.await?))
 }
 
 async fn find_by_id<T: Send + 'static>(

@@ -21,12 +21,13 @@ use hmesh_verdict::alert::{Timestamp, VALUE_SEPARATOR};
 use serde::{Deserialize, Serialize};
 
 use super::line_fetcher::{LineFetcher, LineRequest, LogLine};
+use super::spellings::{USER_FIELD, find_host_spelling, list_other_spellings, merge_scans};
 use super::timeline::{Timeline, find_thinned_periods};
 use super::{ApiError, ApiState, check_length, resolve_limit};
 use crate::incident::{Entity, RelatedValues, clamp_time};
 use crate::mesh_view::{
-    EntityScore, MissingSite, SITE_FIELD, build_query_keys, fetch_evidence, list_missing_sites,
-    select_rules,
+    EntityScore, MeshView, MissingSite, SITE_FIELD, build_query_keys, fetch_evidence,
+    list_missing_sites, select_rules,
 };
 use crate::store::read_clock;
 use crate::{Indicator, IndicatorKind};
@@ -45,6 +46,9 @@ pub struct EntityReport {
     /// With `typed`, what the value was recognised as.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kind: Option<IndicatorKind>,
+    /// The other spellings of `entity`, whose events are included.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_spellings: Vec<Entity>,
     /// One page of events, the newest first.
     pub events: Vec<EntityEvent>,
     /// The `before` parameter of the next page, if there is one.
@@ -216,7 +220,13 @@ pub(super) async fn get_entity(
     let limit = resolve_limit(parameters.limit, DEFAULT_LIMIT) as usize;
     let times = resolve_times(parameters.since, parameters.until);
     let (rules, sites) = (mesh.get_rules(), mesh.get_fleet().await);
-    let indexed_entities = list_indexed_entities(&rules, &entity);
+    let other_spellings = match parameters.scan {
+        Some(false) => Vec::new(),
+        _ => list_other_spellings(&entity),
+    };
+    let spellings = [&entity].into_iter().chain(&other_spellings);
+    let indexed_entities =
+        BTreeSet::from_iter(spellings.flat_map(|entity| list_indexed_entities(&rules, entity)));
     let answers = join_all(sites.iter().map(|report| {
         let build_site_keys = |entity: &Entity| {
             let mut local_entity = entity.clone();
@@ -235,6 +245,7 @@ pub(super) async fn get_entity(
         fetch_evidence(&*mesh, &report.site, lookup)
     }))
     .await;
+    let mut listed_rules = BTreeSet::new();
     let mut report = EntityReport {
         entity: entity.clone(),
         kind,
@@ -243,42 +254,41 @@ pub(super) async fn get_entity(
             .iter()
             .flat_map(|entity| select_rules(&rules, entity)))
         .map(|rule| rule.name().to_owned())
+        .filter(|name| listed_rules.insert(name.clone()))
         .collect(),
         scanned: parameters.scan.unwrap_or_else(|| {
             entity.contains_key(ScanLookup::ANY_FIELD)
                 || entity.contains_key("host.name")
+                || !other_spellings.is_empty()
                 || answers
                     .iter()
                     .flatten()
                     .all(|evidence| evidence.event_count == 0)
         }),
+        other_spellings,
         ..EntityReport::default()
     };
-    let mut lookup = ScanLookup {
-        conditions: entity.clone(),
-        times: times.clone(),
-        before,
-        max_events: limit + 1,
-    };
-    let selected_site = lookup.conditions.remove(SITE_FIELD);
-    let answers = join_all(sites.iter().zip(answers).map(
-        async |(SiteReport { site, .. }, evidence)| {
-            let evidence = evidence?;
-            let is_selected =
-                (selected_site.as_ref()).is_none_or(|name| name.eq_ignore_ascii_case(site));
-            if !report.scanned || !is_selected {
-                return Some((evidence, Some(SiteScan::default())));
-            }
-            match mesh
-                .send_lookup(site, None, Lookup::Scan(lookup.clone()))
-                .await
-            {
-                Some(LookupAnswer::Scan(scan)) => Some((evidence, Some(scan))),
-                _ => Some((evidence, None)),
-            }
-        },
-    ))
-    .await;
+    let mut answers = Vec::from_iter(
+        answers
+            .into_iter()
+            .map(|evidence| Some((evidence?, Some(SiteScan::default())))),
+    );
+    if report.scanned {
+        let lookup = ScanLookup {
+            conditions: Entity::new(),
+            times: times.clone(),
+            before,
+            max_events: limit + 1,
+        };
+        let spellings = Vec::from_iter([&entity].into_iter().chain(&report.other_spellings));
+        scan_sites(&*mesh, &sites, &spellings, &lookup, &mut answers).await;
+        let parts = (answers.iter().flatten())
+            .flat_map(|(evidence, scan)| scan.iter().map(|scan| &scan.evidence).chain([evidence]));
+        if let Some(host) = find_host_spelling(&entity, parts) {
+            scan_sites(&*mesh, &sites, &[&host], &lookup, &mut answers).await;
+            report.other_spellings.push(host);
+        }
+    }
     let have_answered = answers
         .iter()
         .map(|answer| matches!(answer, Some((_, Some(_)))));
@@ -308,6 +318,46 @@ pub(super) async fn get_entity(
         }
     }
     Ok(Json(report))
+}
+
+/// Runs `lookup` for each of `spellings` in the `sites` that have an item in `answers`, and merges the
+/// results into that item's scan. The scan becomes `None` if one result is missing.
+async fn scan_sites(
+    mesh: &dyn MeshView,
+    sites: &[SiteReport],
+    spellings: &[&Entity],
+    lookup: &ScanLookup,
+    answers: &mut [Option<(SiteEvidence, Option<SiteScan>)>],
+) {
+    let scan_site = async |site: &str, spelling: &Entity| {
+        let mut conditions = spelling.clone();
+        if (conditions.remove(SITE_FIELD)).is_some_and(|name| !name.eq_ignore_ascii_case(site)) {
+            return Some(SiteScan::default());
+        }
+        let lookup = Lookup::Scan(ScanLookup {
+            conditions,
+            ..lookup.clone()
+        });
+        match mesh.send_lookup(site, None, lookup).await? {
+            LookupAnswer::Scan(scan) => Some(scan),
+            _ => None,
+        }
+    };
+    let mut requests = Vec::new();
+    for (SiteReport { site, .. }, answer) in sites.iter().zip(answers) {
+        if let Some((_, merged @ Some(_))) = answer {
+            let scans = join_all(spellings.iter().map(|spelling| scan_site(site, spelling)));
+            requests.push(async move {
+                for scan in scans.await {
+                    *merged = merged
+                        .take()
+                        .zip(scan)
+                        .map(|(merged, scan)| merge_scans(merged, scan));
+                }
+            });
+        }
+    }
+    join_all(requests).await;
 }
 
 /// Returns the entities whose keys a lookup of `entity` reads: itself, or if its only field is
@@ -377,10 +427,11 @@ impl Merger {
         for described in evidence.events {
             let (key, rules) = (described.key, described.rules.clone());
             let mut event = EntityEvent::new(site, described);
-            // A network's events differ in their addresses.
+            // A network's events differ in their addresses, and an account's in their domains.
             event.fields.retain(|field, value| {
-                (self.report.entity.get(field))
-                    .is_none_or(|text| text.contains('/') && text != value)
+                (self.report.entity.get(field)).is_none_or(|text| {
+                    (text.contains('/') || field == USER_FIELD) && text.to_lowercase() != *value
+                })
             });
             self.events.entry(key).or_insert(event).rules.extend(rules);
         }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::{ApiError, ApiState, check_length, compute_deadline, parse_level, resolve_limit};
 use crate::incident::Incident;
-use crate::store::search::{self, IncidentFilter};
+use crate::store::search::{self, IncidentFilter, STATES};
 use crate::store::{annotations, chains, incidents, quarantine, read_clock};
 
 const DEFAULT_LIMIT: u32 = 50;
@@ -22,6 +22,7 @@ pub struct IncidentParameters {
     limit: Option<u64>,
     revision: Option<u32>,
     wait: Option<f64>,
+    state: Option<String>,
 }
 
 pub async fn list_incidents(
@@ -29,7 +30,12 @@ pub async fn list_incidents(
     filter: Result<Query<IncidentFilter>, QueryRejection>,
     parameters: Result<Query<IncidentParameters>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let (Query(filter), Query(parameters)) = (filter?, parameters?);
+    let Query(parameters) = parameters?;
+    if let Some(state) = (parameters.state).filter(|state| !STATES.contains(&state.as_str())) {
+        let message = format!("state must be one of {STATES:?}, but is {state:?}");
+        return Err(ApiError::bad_request(message));
+    }
+    let Query(filter) = filter?;
     validate_filter(&filter)?;
     store.record_reader();
     let limit = resolve_limit(parameters.limit, DEFAULT_LIMIT);
@@ -51,8 +57,7 @@ pub async fn list_incidents(
     Ok(Json(body.await?))
 }
 
-fn validate_filter(filter: &IncidentFilter) -> Result<(), ApiError> {
-    let text = filter.search.as_deref().unwrap_or("");
+pub(super) fn validate_search(text: &str) -> Result<(), ApiError> {
     let word_count = search::split_words(text).count();
     check_length("search", word_count, MAX_SEARCH_WORDS, "words")?;
     check_length(
@@ -60,7 +65,11 @@ fn validate_filter(filter: &IncidentFilter) -> Result<(), ApiError> {
         text.chars().count(),
         MAX_SEARCH_CHARACTERS,
         "characters",
-    )?;
+    )
+}
+
+fn validate_filter(filter: &IncidentFilter) -> Result<(), ApiError> {
+    validate_search(filter.search.as_deref().unwrap_or(""))?;
     let value_length = filter
         .value
         .as_ref()

@@ -8,6 +8,7 @@ mod incidents;
 mod line_fetcher;
 mod observations;
 mod page;
+mod spellings;
 mod timeline;
 mod triage;
 mod values;

@@ -15,12 +15,16 @@ use super::alerts::{AlertRow, ProofLocation};
 use super::columns::{Document, Json, Postcard, get_document};
 use super::expiry::ExpiryLimits;
 use super::listings::{Cursor, find_table_cursor};
+use super::search_terms::parse_search;
+use crate::incident::Incident;
 
 /// The space that a finding typically takes.
 const FINDING_BYTES: u64 = 1024;
 /// A node keeps the findings that typically fill one part in this many of its store, and as many deleted
 /// rows. So a storm of findings displaces few alerts.
 const SHARE_DIVISOR: u64 = 4;
+const MAX_SEARCHED_COUNT: u32 = 5000;
+const SEARCH_PAGE_SIZE: u32 = 250;
 
 const IS_SUPERSEDED: &str =
     "(EXISTS (SELECT 1 FROM alerts WHERE alerts.id = findings.id AND withdrawn_sequence = 0)
@@ -66,6 +70,37 @@ pub fn list_newest_findings(
     let clauses =
         format!("sequence < ? AND (? OR NOT {IS_SUPERSEDED}) ORDER BY sequence DESC LIMIT ?");
     select_findings(connection, &clauses, (before, includes_superseded, limit))
+}
+
+/// Like [`list_newest_findings`], for those that match `search` as an incident would. They have no
+/// index, so it reads about [`MAX_SEARCHED_COUNT`], and then also returns the `before` that continues.
+pub fn search_findings(
+    connection: &Connection,
+    search: &str,
+    mut before: i64,
+    includes_superseded: bool,
+    limit: u32,
+) -> Result<(Vec<StoredAlert>, Option<i64>)> {
+    let (terms, mut matches) = (parse_search(search), Vec::new());
+    for _ in 0..MAX_SEARCHED_COUNT / SEARCH_PAGE_SIZE {
+        let page = list_newest_findings(connection, before, includes_superseded, SEARCH_PAGE_SIZE)?;
+        let next_before = page
+            .get(SEARCH_PAGE_SIZE as usize - 1)
+            .map(|last| last.sequence);
+        matches.extend(page.into_iter().filter(|stored| {
+            let incident = Incident::from_alert(stored);
+            (terms.iter())
+                .all(|term| term.value == stored.alert.id || term.matches_incident(&incident))
+        }));
+        match next_before {
+            Some(sequence) if matches.len() < limit as usize => before = sequence,
+            _ => {
+                matches.truncate(limit as usize);
+                return Ok((matches, None));
+            }
+        }
+    }
+    Ok((matches, Some(before)))
 }
 
 /// Returns the finding of the episode `id`.

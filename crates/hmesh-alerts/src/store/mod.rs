@@ -50,6 +50,7 @@ pub(crate) mod reports;
 pub(crate) mod requeue;
 mod rollback;
 pub(crate) mod search;
+mod search_terms;
 mod stored_alert;
 pub(crate) mod triage;
 mod unchecked_pages;

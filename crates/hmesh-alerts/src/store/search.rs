@@ -15,6 +15,7 @@ use serde::Deserialize;
 
 use super::columns::get_document;
 use super::incidents::{find_incident_by_alert, find_incident_by_sequence};
+use super::search_terms::{SearchTerm, parse_search};
 use crate::incident::{Incident, IncidentState, LEVELS};
 
 /// The number of incidents for each value of each facet.
@@ -22,6 +23,11 @@ pub type FacetCounts = BTreeMap<String, BTreeMap<String, i64>>;
 
 /// The bits of a sort key that hold `last_sequence`.
 pub const SEQUENCE_MASK: i64 = (1 << 31) - 1;
+/// The facets in whose values a search word may occur.
+const SEARCHED_FACETS: [&str; 6] = ["rule", "detection_rule", "site", "tag", "title", "assignee"];
+const CANDIDATE_PAGE_SIZE: u32 = 1000;
+/// The values of the filter `state`.
+pub const STATES: [&str; 3] = ["open", "acknowledged", "closed"];
 const PRIVATE_USE_PLANE: u32 = 0xF_0000;
 
 /// The descending order of a list of incidents.
@@ -73,10 +79,9 @@ pub fn list_incidents(
     filter: &IncidentFilter,
     limit: u32,
 ) -> Result<Vec<Incident>> {
-    let words: Vec<_> = split_words(filter.search.as_deref().unwrap_or(""))
-        .map(canonicalize_word)
-        .collect();
-    let search = words.join(" ");
+    let words = parse_search(filter.search.as_deref().unwrap_or(""));
+    let value = filter.value.as_deref().map(SearchTerm::from_value);
+    let search = Vec::from_iter(words.iter().map(|word| word.value.as_str())).join(" ");
     let before = filter.before.unwrap_or(i64::MAX);
     if let Some(incident) = find_incident_by_alert(connection, &search)? {
         return Ok(Vec::from_iter(
@@ -88,9 +93,23 @@ pub fn list_incidents(
         (Order::Time, Some(time)) => compute_sort_key(time, filter.before.unwrap_or(0)),
         (Order::Time, None) => i64::MAX,
     };
-    let expression = build_match_expression(&words, filter, &get_facet_counts(connection)?);
+    let facets = get_facet_counts(connection)?;
+    let expression = build_match_expression(&words, value.as_ref(), filter, &facets);
+    let inexact_terms = Vec::from_iter(
+        (words.iter().chain(&value)).filter(|term| term.get_candidate_phrase().is_some()),
+    );
+    let list_page = |expression: &str, bound, limit| {
+        list_confirmed_matches(
+            connection,
+            expression,
+            &inexact_terms,
+            filter.order,
+            bound,
+            limit,
+        )
+    };
     if words.is_empty() {
-        return list_matches(connection, &expression, filter.order, bound, limit);
+        return list_page(&expression, bound, limit);
     }
     let exact = quote_phrase(&encode_facet("entity", &search));
     let previous = find_incident_by_sequence(connection, before)?;
@@ -98,7 +117,7 @@ pub fn list_incidents(
     let mut incidents = Vec::new();
     if previous.is_none_or(|previous| previous.entity.values().any(|value| *value == search)) {
         let expression = format!("{exact} AND {expression}");
-        incidents = list_matches(connection, &expression, filter.order, bound, limit)?;
+        incidents = list_page(&expression, bound, limit)?;
         if is_previous_stored {
             bound = i64::MAX;
         }
@@ -107,13 +126,33 @@ pub fn list_incidents(
         format!("({expression}) NOT {exact}"),
         limit - incidents.len() as u32,
     );
-    incidents.extend(list_matches(
-        connection,
-        &expression,
-        filter.order,
-        bound,
-        limit,
-    )?);
+    incidents.extend(list_page(&expression, bound, limit)?);
+    Ok(incidents)
+}
+
+/// Like [`list_matches`], without the incidents that one of `terms` rejects.
+fn list_confirmed_matches(
+    connection: &Connection,
+    expression: &str,
+    terms: &[&SearchTerm],
+    order: Order,
+    mut bound: i64,
+    limit: u32,
+) -> Result<Vec<Incident>> {
+    let (mut incidents, mut page_size) = (Vec::new(), limit);
+    while incidents.len() < limit as usize {
+        let page = list_matches(connection, expression, order, bound, page_size)?;
+        let next_bound = page.get(page_size as usize - 1).map(|last| match order {
+            Order::Sequence => last.last_sequence,
+            Order::Time => compute_sort_key(last.last_event_time, last.last_sequence),
+        });
+        let is_match =
+            |incident: &Incident| terms.iter().all(|term| term.matches_incident(incident));
+        incidents.extend(page.into_iter().filter(is_match));
+        let Some(next_bound) = next_bound else { break };
+        (bound, page_size) = (next_bound, CANDIDATE_PAGE_SIZE);
+    }
+    incidents.truncate(limit as usize);
     Ok(incidents)
 }
 
@@ -142,16 +181,6 @@ fn list_matches(
         ))?
         .query_map(params![expression, bound, limit], get_document)?
         .collect()
-}
-
-/// Returns `word` as alerts would print it, whether it is an address, a network, a domain or a name.
-fn canonicalize_word(word: &str) -> String {
-    let (value, suffix) = word.split_at(word.find('/').unwrap_or(word.len()));
-    // A trailing dot after a digit is part of an address prefix.
-    let is_domain =
-        (value.strip_suffix('.')).is_some_and(|name| name.ends_with(char::is_alphabetic));
-    let value = hmesh_event::canonicalize_value(if is_domain { "domain" } else { "" }, value);
-    format!("{value}{}", suffix.to_lowercase())
 }
 
 /// Returns the counts over all incidents.
@@ -223,14 +252,23 @@ fn list_facets(incident: &Incident) -> impl Iterator<Item = (&'static str, &str)
         )
 }
 
-fn build_terms(incident: &Incident) -> String {
-    let words = incident
-        .entity
-        .values()
+/// Returns the values of `incident` in [`SEARCHED_FACETS`].
+pub(super) fn list_searched_facets(incident: &Incident) -> Vec<&str> {
+    (list_facets(incident).filter(|(facet, _)| SEARCHED_FACETS.contains(facet)))
+        .map(|(_, value)| value)
+        .collect()
+}
+
+/// Iterates over the values of `incident` that are indexed as text.
+pub(super) fn iter_text_values(incident: &Incident) -> impl Iterator<Item = &String> {
+    (incident.entity.values())
         .chain(&incident.related.hosts)
         .chain(incident.related.values.values().flatten())
         .chain(incident.unlisted_values.values().flatten())
-        .flat_map(|value| split_words(value));
+}
+
+fn build_terms(incident: &Incident) -> String {
+    let words = iter_text_values(incident).flat_map(|value| split_words(value));
     format!(
         " {}  {}",
         Vec::from_iter(words).join(" "),
@@ -270,21 +308,28 @@ fn quote_phrase(text: &str) -> String {
     format!("\"{}\"", text.replace('"', "\"\""))
 }
 
-/// Returns the clause that matches `word` in the text, in a facet value, or as a node's name.
-fn build_word_clause(word: &str, facets: &FacetCounts) -> String {
-    // A word under three characters becomes a trigram with the spaces around it.
-    let phrase = match word.chars().count() {
-        1 => format!(" {word} "),
-        2 => format!(" {word}"),
-        _ => word.to_owned(),
+/// Returns the phrases of the index of which one occurs in each incident whose text matches `term`.
+fn list_text_alternatives(term: &SearchTerm) -> Vec<String> {
+    let candidates = match term.get_candidate_phrase() {
+        // This is no trigram, and every incident has a state.
+        Some(phrase) if phrase.chars().count() < 3 => {
+            Vec::from_iter(STATES.map(|state| encode_facet("state", state)))
+        }
+        phrase => Vec::from_iter(phrase),
     };
-    let mut alternatives = vec![
-        quote_phrase(&phrase),
-        quote_phrase(&encode_facet("node", word)),
-    ];
-    for facet in ["rule", "detection_rule", "site", "tag", "title", "assignee"] {
+    (term.phrases.iter().chain(&candidates))
+        .map(|phrase| quote_phrase(phrase))
+        .collect()
+}
+
+/// Returns the clause that matches `word` in the text, in a facet value, or as a node's name.
+fn build_word_clause(word: &SearchTerm, facets: &FacetCounts) -> String {
+    let mut alternatives = list_text_alternatives(word);
+    alternatives.push(quote_phrase(&encode_facet("node", &word.value)));
+    for facet in SEARCHED_FACETS {
         for value in facets.get(facet).into_iter().flat_map(BTreeMap::keys) {
-            if format!(" {value} ").to_lowercase().contains(&phrase) {
+            let text = format!(" {value} ").to_lowercase();
+            if word.phrases.iter().any(|phrase| text.contains(phrase)) {
                 alternatives.push(quote_phrase(&encode_facet(facet, value)));
             }
         }
@@ -293,7 +338,8 @@ fn build_word_clause(word: &str, facets: &FacetCounts) -> String {
 }
 
 fn build_match_expression(
-    words: &[String],
+    words: &[SearchTerm],
+    value: Option<&SearchTerm>,
     filter: &IncidentFilter,
     facets: &FacetCounts,
 ) -> String {
@@ -309,10 +355,7 @@ fn build_match_expression(
     ] {
         clauses.extend(value.map(|value| quote_phrase(&encode_facet(facet, value))));
     }
-    if let Some(value) = &filter.value {
-        let words = Vec::from_iter(split_words(value).map(canonicalize_word));
-        clauses.push(quote_phrase(&format!(" {} ", words.join(" "))));
-    }
+    clauses.extend(value.map(|value| format!("({})", list_text_alternatives(value).join(" OR "))));
     if let Some(lowest) = filter.level.as_deref() {
         let higher = LEVELS.into_iter().skip_while(|level| *level != lowest);
         let levels: Vec<String> = (std::iter::once(lowest).chain(higher.skip(1)))

@@ -11,12 +11,12 @@ use super::columns::{Document, Postcard, get_document};
 use super::deliveries::find_attempted_alert;
 use super::incident_updates::{choose_incident_id, derive_triage, merge_incident, update_incident};
 use super::incidents::find_neighbors;
-use super::metadata::get_last_sequence;
+use super::metadata::{get_created_ms, get_last_sequence};
 use super::mutes::is_episode_muted;
 use super::quarantine::{find_reason, insert_entry, mark_accepted, may_be_unlisted};
 use super::requeue::requeue_alert;
 use super::{AlertStoreOptions, StoredAlert, coverage, findings, listings, requeue, triage};
-use crate::incident::{AlertFlag, Incident, clamp_time};
+use crate::incident::{AlertFlag, Incident, LATE_THRESHOLD_MS, clamp_time};
 
 /// A verdict that waits for its commit.
 pub struct PendingVerdict {
@@ -241,6 +241,19 @@ fn reapply_mutes(
     Ok(has_changed)
 }
 
+/// Returns the incident of `stored` alone. The arrival of an alert that was decided before this store's
+/// creation dates only the restore, so such an alert is late only if its decision was.
+fn build_incident(connection: &Connection, stored: &StoredAlert) -> Result<Incident> {
+    let (mut incident, alert) = (Incident::from_alert(stored), &stored.alert);
+    if incident.flags.contains(&AlertFlag::Late)
+        && alert.detected_at.0 - alert.event_time.0 <= LATE_THRESHOLD_MS
+        && alert.detected_at.0 < get_created_ms(connection)?
+    {
+        incident.flags.remove(&AlertFlag::Late);
+    }
+    Ok(incident)
+}
+
 /// Removes `flag` from the incident of `stored`, unless one of its alerts has it.
 fn remove_flag(transaction: &Connection, stored: &StoredAlert, flag: AlertFlag) -> Result<()> {
     for incident in find_neighbors(transaction, &Incident::from_alert(stored))? {
@@ -294,7 +307,7 @@ fn write_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> 
 fn merge_changed_alert(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
     let mut incident = Incident {
         alert_count: 0,
-        ..Incident::from_alert(stored)
+        ..build_incident(transaction, stored)?
     };
     let neighbors = find_neighbors(transaction, &incident)?;
     incident.id = choose_incident_id(transaction, stored, &neighbors)?;
@@ -316,7 +329,7 @@ fn insert_alert_row(transaction: &Connection, row: &AlertRow) -> Result<bool> {
         withdrawn,
         ..
     } = &row.stored;
-    let mut incident = Incident::from_alert(&row.stored);
+    let mut incident = build_incident(transaction, &row.stored)?;
     let neighbors = find_neighbors(transaction, &incident)?;
     incident.id = choose_incident_id(transaction, &row.stored, &neighbors)?;
     let is_forwarded =

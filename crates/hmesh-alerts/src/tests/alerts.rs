@@ -142,7 +142,7 @@ async fn only_the_revocation_of_its_own_verdict_marks_a_listed_alert() {
         [true, false]
     );
     let incident = server.get_incident(1).await["incident"].take();
-    assert_eq!(incident["flags"], json!(["late", "revoked"]));
+    assert_eq!(incident["flags"], json!(["revoked"]));
     assert_eq!(incident["alert_count"], 1);
 }
 

@@ -250,3 +250,21 @@ async fn schema_version_4_gains_the_chains_of_incidents() {
     let detail = server.get_json("/v1/incidents/1").await;
     assert_eq!(detail["chain"], serde_json::json!([]));
 }
+
+#[tokio::test]
+async fn the_search_finds_a_finding_beyond_its_first_page() {
+    let (_directory, server) = TestServer::start_console().await;
+    for index in 0..300 {
+        let address = format!("10.{}.{}.9", index / 256, index % 256);
+        submit_alert(&server.store, index, build_finding(&address, 1));
+    }
+    let reply = server
+        .get_json("/v1/findings/newest?search=(10[.]0.2.9)")
+        .await;
+    let findings = reply["findings"].as_array().unwrap();
+    assert_eq!(
+        Vec::from_iter(findings.iter().map(|finding| &finding["sequence"])),
+        [3]
+    );
+    assert_eq!(reply["unsearched_before"], Value::Null);
+}

@@ -290,3 +290,72 @@ async fn a_closed_incident_hides_only_its_own_rules_from_the_watchlist_and_only_
     super::triage::annotate(&server, "1/mute", mute).await;
     assert_eq!(list_hidden().await, [true, false, false]);
 }
+
+#[tokio::test]
+async fn the_search_recognises_pasted_values() {
+    let (_directory, server) = TestServer::start_console().await;
+    let names = [
+        "68.21.137.138",
+        "68.21.200.1",
+        "168.21.137.138",
+        "jon.doe",
+        "2001:db8:0:1::9",
+        "jon",
+    ];
+    for (log_sequence, name) in (0..).zip(names) {
+        let mut alert = build_alert(name, 1);
+        alert.evidence[0].host = Some(format!("crane-{log_sequence}"));
+        submit_alert(&server.store, log_sequence, alert);
+    }
+    for (text, expected) in [
+        ("68[.]21[.]137[.]138", &[1, 3][..]),
+        ("68.21.137.138:22", &[1]),
+        ("\"68.21.137.138\"", &[1]),
+        ("(68.21.137.138).", &[1]),
+        ("hxxp://68.21.137.138/a crane-0", &[1]),
+        ("68.21.0.0/16", &[2, 1]),
+        ("68.21.128.0/18", &[1]),
+        ("64.0.0.0/2", &[2, 1]),
+        ("68.21.137.", &[3, 1]),
+        ("2001:db8::/48", &[5]),
+        ("2001:db8::/64", &[]),
+        (r"CORP\Jon.Doe", &[4]),
+        ("jon.doe@corp.example", &[4]),
+        ("jon.doe", &[4]),
+        ("Crane-2.port.example", &[3]),
+    ] {
+        let text = String::from_iter(url::form_urlencoded::byte_serialize(text.as_bytes()));
+        let sequences = server.list_first_sequences(&format!("search={text}")).await;
+        assert_eq!(sequences, expected, "{text}");
+    }
+    // The newest candidate is outside the network.
+    for query in [
+        "search=68.21.128.0/18&limit=1",
+        "value=68.21.128.0/18&limit=1&order=time",
+    ] {
+        assert_eq!(server.list_first_sequences(query).await, [1], "{query}");
+    }
+    let (status, body) = server.send_request("/v1/incidents?state=x", None).await;
+    assert_eq!(status, 400);
+    assert!(
+        body["error"]
+            .as_str()
+            .unwrap()
+            .starts_with("state must be one of")
+    );
+}
+
+#[tokio::test]
+async fn an_alert_that_is_older_than_the_store_is_late_only_if_its_decision_was() {
+    let (_directory, server) = TestServer::start_console().await;
+    let restored = build_alert("restored", 1);
+    let mut decided_late = build_alert("decided late", 1);
+    decided_late.detected_at.0 = decided_late.event_time.0 + 61_000;
+    let mut decided_now = build_alert("decided now", 1);
+    decided_now.detected_at = read_clock();
+    for (log_sequence, alert) in (0..).zip([restored, decided_late, decided_now]) {
+        submit_alert(&server.store, log_sequence, alert);
+    }
+    let flags = server.list_field("incidents", "", "flags").await;
+    assert_eq!(json!(flags), json!([["late"], ["late"], []]));
+}

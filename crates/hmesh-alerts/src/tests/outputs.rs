@@ -180,7 +180,10 @@ async fn a_single_source_mark_reaches_every_console_and_each_output_once() {
             [true]
         );
         let detail = server.get_incident(1).await;
-        assert_eq!(detail["incident"]["flags"][1], "single_source");
+        assert_eq!(
+            detail["incident"]["flags"],
+            serde_json::json!(["single_source"])
+        );
         assert_eq!(detail["incident"]["state"], "open");
         assert_eq!(detail["history"][0]["node"], "port-01-001");
     }

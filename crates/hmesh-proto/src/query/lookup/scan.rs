@@ -5,9 +5,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use hmesh_api::{LineKey, LookupAnswer, ScanLookup, SiteScan};
-use hmesh_correlate::{Contribution, Fact, Observation, RuleSet, Value, find_surplus_events};
+use hmesh_correlate::{
+    Contribution, Fact, Observation, RuleSet, Value, find_surplus_events, hash_name, remove_domain,
+};
 use hmesh_event::{CanonicalValue, canonicalize_host, canonicalize_value};
 use hmesh_identity::SiteId;
 use hmesh_verdict::alert::{VALUE_SEPARATOR, join_field_values};
@@ -21,6 +24,7 @@ use crate::detect::replicas::Replicas;
 use crate::log::{Position, Stream};
 
 const HOST_FIELD: &str = "host.name";
+const USER_FIELD: &str = "user.name";
 pub const SCAN_TIMEOUT_MS: i64 = 24_000;
 const READ_BUDGET: ReadBudget = ReadBudget {
     target_ms: REQUEST_TIMEOUT_MS / 3,
@@ -34,6 +38,18 @@ const MAX_ENTRIES: usize = 16_384;
 const MAX_PAIRED_FACTS: usize = 2 * MAX_ENTRIES;
 const MAX_SAMPLES: usize = 256;
 
+/// Iterates over the values of `user.name` in `observation`, without their domains.
+pub(super) fn iter_accounts(observation: &Observation) -> impl Iterator<Item = Value> {
+    static USER_TAG: LazyLock<u32> = LazyLock::new(|| hash_name(USER_FIELD));
+    let names = (observation.fields.iter()).filter(|field| field.tag == *USER_TAG);
+    names.map(|field| match field.value.to_canonical() {
+        CanonicalValue::Text(name) => {
+            Value::new(&CanonicalValue::Text(remove_domain(&name).into()))
+        }
+        address => Value::new(&address),
+    })
+}
+
 /// One field and value that an event must have.
 struct Condition {
     field: String,
@@ -41,6 +57,8 @@ struct Condition {
     /// The value in each canonical form that a field may give it, and the first element of an array.
     values: Vec<Value>,
     host: Option<Value>,
+    /// The value, if it is also compared with [`iter_accounts`].
+    account: Option<Value>,
     network: Option<IpNet>,
 }
 
@@ -61,6 +79,8 @@ impl Condition {
                 values.map(|(field, text)| Value::new(&canonicalize_value(field, text))),
             ),
             host: host.as_ref().map(Value::new),
+            account: ([USER_FIELD, ScanLookup::ANY_FIELD].contains(&field))
+                .then(|| Value::new(&canonicalize_value("", text))),
             network: text.parse().ok(),
         }
     }
@@ -70,7 +90,10 @@ impl Condition {
     }
 
     fn is_met(&self, rules: &RuleSet, observation: &Observation) -> bool {
-        if self.host.is_some() && self.host == observation.host {
+        if self.host.is_some() && self.host == observation.host
+            || (self.account.as_ref())
+                .is_some_and(|account| iter_accounts(observation).any(|other| other == *account))
+        {
             return true;
         }
         // Few events have the value, so only their fields are named.

@@ -14,6 +14,7 @@ use ipnet::IpNet;
 
 use super::evidence::{MAX_PART_BYTES, describe_observation};
 use super::log_reader::{LogReader, ReadBudget};
+use super::scan::iter_accounts;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::log::Position;
@@ -48,6 +49,11 @@ impl ValueTable {
 
     fn add_observation(&mut self, position: Position, observation: &Observation) {
         let entry = (observation.time_ms, position);
+        for account in iter_accounts(observation) {
+            if let Some(&index) = self.indexes.get(&account) {
+                self.record_entry(index, entry);
+            }
+        }
         let fields = observation.fields.iter().map(|field| &field.value);
         for value in fields.chain(&observation.host) {
             let mut indexes = Vec::from_iter(self.indexes.get(value).copied());
