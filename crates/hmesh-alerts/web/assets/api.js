@@ -33,7 +33,8 @@
  * @typedef {{current_user: string, users: {name: string, role: string, may_block: boolean}[]}} Users
  * @typedef {{action: "block" | "unblock", field: string, values: string[], value_count: number,
  *   expires_at: string | null, created_by: string, reason: string, applied_sites: string[],
- *   lacking_sites: string[], alert_id: string | null}} BlockCommand
+ *   unconfirmed_sites: string[], lacking_sites: string[], muted_sites: string[], sites: string[],
+ *   exemption: string | null, alert_id: string | null}} BlockCommand
  * @typedef {{rule: string, level: string, entity: Record<string, string>, score: number,
  *   peak_score: number, threshold: number, source_count: number, condition_met: boolean,
  *   after_close?: boolean}} Score
@@ -46,7 +47,8 @@
  *   scores: Score[], timeline: Timeline | null, missing_sites: MissingSite[], hosts: string[],
  *   sites: Record<string, number>, values: Record<string, string[]>,
  *   searched_rules: string[], searched_sites: string[], scanned: boolean,
- *   scanned_since: string | null, entity: Record<string, string>, kind?: string}} EntityReport
+ *   scanned_since: string | null, entity: Record<string, string>, kind?: string,
+ *   other_spellings?: Record<string, string>[]}} EntityReport
  * @typedef {{entities: Score[], missing_sites: MissingSite[], has_more: boolean,
  *   searched_sites: string[]}} Watchlist
  * @typedef {{revision: number, incidents: Incident[], quarantined_count: number,
@@ -69,6 +71,7 @@
 import { createElement } from "./dom.js";
 
 export const TOKEN_KEY = "hmesh-token";
+export const SITE_FIELD = "hmesh.site";
 export const LONG_POLL_SECONDS = 20;
 const REQUEST_TIMEOUT_MS = 35_000;
 const RETRY_INTERVAL_MS = 2000;
@@ -91,6 +94,7 @@ export async function sendRequest(path, { signal, body, method = "PUT" } = {}) {
     method: body ? method : "GET",
     headers: {
       Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+      // Also in a GET: over plain HTTP, single sign-on accepts a browser's request only with it.
       "Content-Type": "application/json",
     },
     body: JSON.stringify(body),

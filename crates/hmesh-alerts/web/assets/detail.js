@@ -1,9 +1,9 @@
 /** The pane of the selected incident, with the actions on it. */
 
 /** @import { Alert, Incident, IncidentDetail, LogLine, Timeline, Users } from "./api.js" */
-import { fetchEntityBlocks, renderEntityBlocks } from "./blocks.js";
+import { BLOCK_POLL_INTERVAL_MS, fetchEntityBlocks, renderEntityBlocks } from "./blocks.js";
 import { renderChain } from "./chain.js";
-import { describeError, downloadProof, fetchJson, sendRequest } from "./api.js";
+import { describeError, downloadProof, fetchJson, pollUntilAborted, sendRequest } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -16,7 +16,7 @@ import { buildEntityQuery, renderActivity } from "./entity.js";
 import { renderEvidence, renderProvenance, renderScore } from "./explanation.js";
 import { formatCount, formatEntity, formatShortTime, formatTime } from "./format.js";
 import { getPlotWidth } from "./plot.js";
-import { canTriage, createStateBadge, renderTriage } from "./triage.js";
+import { canTriage, createStateBadge, hasUnsentAssignee, renderTriage } from "./triage.js";
 
 /**
  * All three are always shown, so that a second click hits the same button.
@@ -47,8 +47,9 @@ export class DetailPane {
   #errorMessage = "";
   #abortController = new AbortController();
 
-  /** @type {import("./api.js").BlockCommand[]} */
-  #blocks = [];
+  /** @type {{commands: import("./api.js").BlockCommand[], error: string}} */
+  #blocks = { commands: [], error: "" };
+  #blockRequestCount = 0;
 
   /** @type {Timeline | null} */
   #timeline = null;
@@ -78,7 +79,15 @@ export class DetailPane {
         this.#abortController.signal,
       );
       if (requestNumber < this.#requestCount && this.#detail) return;
-      this.#loadBlocks(detail.incident);
+      if (!this.#detail) {
+        const loadBlocks = () => this.#loadBlocks(detail.incident);
+        pollUntilAborted(
+          this.#abortController.signal,
+          BLOCK_POLL_INTERVAL_MS,
+          loadBlocks,
+          console.warn,
+        );
+      }
       if (JSON.stringify(detail) === JSON.stringify(this.#detail)) return;
       this.#loadError = "";
       if (detail.incident.event_count !== this.#detail?.incident.event_count)
@@ -110,7 +119,12 @@ export class DetailPane {
 
   /** @param {Incident} incident */
   async #loadBlocks({ entity }) {
-    const blocks = await fetchEntityBlocks(entity).catch(() => this.#blocks);
+    const requestNumber = ++this.#blockRequestCount;
+    const blocks = await fetchEntityBlocks(entity).then(
+      (commands) => ({ commands, error: "" }),
+      (error) => ({ ...this.#blocks, error: describeError(error) }),
+    );
+    if (requestNumber < this.#blockRequestCount) return;
     if (JSON.stringify(blocks) === JSON.stringify(this.#blocks)) return;
     this.#blocks = blocks;
     this.render();
@@ -155,7 +169,12 @@ export class DetailPane {
       !!detail && renderTriage(detail, this.users, this.#sendChange.bind(this)),
     );
     // A select ignores its `selected` attributes once the user has chosen an option.
-    if (detail && canTriage(this.users) && !this.#pendingActionIds.has("Assign"))
+    if (
+      detail &&
+      canTriage(this.users) &&
+      !this.#pendingActionIds.has("Assign") &&
+      !hasUnsentAssignee()
+    )
       getInput("assignee").value = detail.incident.assignee ?? "";
   }
 

@@ -69,6 +69,8 @@ function patchChildren(target, source) {
         onclick: next.onclick,
         onchange: next.onchange,
         oninput: next.oninput,
+        onkeydown: next.onkeydown,
+        onblur: next.onblur,
         onsubmit: next.onsubmit,
       });
       patchChildren(current, next);
@@ -87,7 +89,7 @@ export function createBadge(tone, text = tone) {
 /**
  * @param {Record<string, string | boolean>} attributes
  * @param {string} label
- * @param {() => void} handleClick
+ * @param {(event: MouseEvent) => void} handleClick
  */
 export function createButton(attributes, label, handleClick) {
   const button = createElement("button", attributes, label);

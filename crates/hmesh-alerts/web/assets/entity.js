@@ -1,7 +1,7 @@
 /** What the fleet knows of an entity, with or without an alert: its page, and the watchlist. */
 
 /** @import { EntityReport, Incident, LogLine, MissingSite, Score, Timeline, Watchlist } from "./api.js" */
-import { describeError, fetchJson } from "./api.js";
+import { SITE_FIELD, describeError, fetchJson } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -161,6 +161,39 @@ export function renderActivity(incident, timeline) {
 }
 
 /**
+ * Returns a card with the events of `entity` in `window`, whether or not a verdict lists them.
+ * @param {Record<string, string>} entity
+ * @param {import("./api.js").TimeWindow} window
+ * @param {string} paneId
+ */
+export async function loadActivity(entity, { start, end }, paneId) {
+  /** @type {EntityReport} */
+  let report;
+  try {
+    report = await fetchJson(
+      `entity?${buildEntityQuery(entity)}&since=${start}&until=${end}&scan=false`,
+    );
+  } catch (error) {
+    const message = `The other events of this entity are unknown: ${describeError(error)}`;
+    return createElement("p", { class: "banner danger" }, message);
+  }
+  const sites = Object.entries(report.sites).map(
+    ([site, count]) => `${site} (${formatNumber(count)})`,
+  );
+  const events = `At least ${formatCount(report.event_count, "event")}`;
+  return (
+    (report.event_count > 0 || report.missing_sites.length > 0) &&
+    createCard(
+      `${describeFlood(report.timeline, report.event_count) || events} on ${formatCount(report.hosts.length, "host")} so far`,
+      [],
+      renderMissingSites(report.missing_sites),
+      ...renderTimeline(report.timeline, paneId),
+      renderRelated(sites, report, report.events[0]?.time),
+    )
+  );
+}
+
+/**
  * Returns a heading for a thinned flood, and otherwise an empty text.
  * @param {Timeline | null} timeline
  * @param {number} eventCount
@@ -316,6 +349,13 @@ async function fetchEntity(routeQuery) {
  * @param {string} serverSite
  */
 export async function loadEntity(routeQuery, serverSite) {
+  // The form has one field. A site is no entity by itself.
+  const shownIndex = Math.max(
+    routeQuery.getAll("field").findIndex((field) => field !== SITE_FIELD),
+    0,
+  );
+  const shownField = routeQuery.getAll("field").at(shownIndex) ?? ANY_FIELD;
+  const shownValue = routeQuery.getAll("value").at(shownIndex) ?? "";
   const form = createElement(
     "form",
     { class: "row" },
@@ -324,14 +364,14 @@ export async function loadEntity(routeQuery, serverSite) {
       list: "entity-fields",
       "aria-label": "Field",
       placeholder: "Any field",
-      value: routeQuery.get("field")?.replace(ANY_FIELD, "") ?? "",
+      value: shownField.replace(ANY_FIELD, ""),
     }),
     createElement("input", {
       id: "entity-value",
       class: "grow",
       "aria-label": "Value",
       placeholder: "An address, network, user, host, domain or URL",
-      value: routeQuery.get("value") ?? "",
+      value: shownValue,
       required: "",
     }),
     createElement("button", { class: "primary" }, "Look up"),
@@ -339,7 +379,11 @@ export async function loadEntity(routeQuery, serverSite) {
   form.onsubmit = (event) => {
     event.preventDefault();
     const field = getInput("entity-field").value.trim() || ANY_FIELD;
-    location.hash = `entity?${buildEntityQuery({ [field]: getInput("entity-value").value.trim() })}&typed=true`;
+    const value = getInput("entity-value").value.trim();
+    // An unchanged form stands for all fields of the entity.
+    if (routeQuery.getAll("field").length > 1 && field === shownField && value === shownValue)
+      return;
+    location.hash = `entity?${buildEntityQuery({ [field]: value })}&typed=true`;
   };
   if (!routeQuery.has("value")) return [form];
   let report, query;
@@ -351,7 +395,9 @@ export async function loadEntity(routeQuery, serverSite) {
     return [form, createElement("p", { class: "banner danger" }, describeError(error))];
   }
   const { entity } = report;
-  const incidents = await loadIncidents(entity);
+  const incidents = await loadIncidents(
+    report.other_spellings?.find((spelling) => "host.name" in spelling) ?? entity,
+  );
   const sites = Object.entries(report.sites).map(
     ([site, count]) => `${site} (${formatNumber(count)})`,
   );
@@ -379,7 +425,15 @@ export async function loadEntity(routeQuery, serverSite) {
  * @param {URLSearchParams} query
  */
 function renderSearchedEvents(
-  { scanned, scanned_since: since, searched_rules: rules, event_count: eventCount, entity, kind },
+  {
+    scanned,
+    scanned_since: since,
+    searched_rules: rules,
+    event_count: eventCount,
+    entity,
+    kind,
+    other_spellings: spellings = [],
+  },
   query,
 ) {
   const [fields, until] = [query.getAll("field"), query.get("until")];
@@ -389,6 +443,11 @@ function renderSearchedEvents(
   const [label, domain] = (entity[ANY_FIELD] ?? "").split(".");
   const parts = [
     !!kind && `Looked up as ${KIND_NAMES[kind]}. `,
+    ...spellings.map((spelling) =>
+      "host.name" in spelling && !("host.name" in entity)
+        ? `This includes the events of the host ${label}. `
+        : `This includes the events of ${formatEntity(spelling)}. `,
+    ),
     !!until && `Only events before ${formatTime(until)} UTC. `,
     !!until && createLink("Search the newest events", { until: null }),
     " ",
@@ -404,7 +463,7 @@ function renderSearchedEvents(
       fields[0] !== ANY_FIELD &&
       createLink("Search every field", { field: ANY_FIELD }),
     // Events name a host by its first label, which other hosts may share.
-    !eventCount &&
+    !spellings.some((spelling) => "host.name" in spelling) &&
       !!domain &&
       kind === "name" &&
       createLink(`Search for the host ${label}`, { field: "host.name" }),
@@ -415,7 +474,10 @@ function renderSearchedEvents(
 /** @param {Record<string, string>} entity Returns a card with the incidents that name its values. */
 async function loadIncidents(entity) {
   // Events name a host by its first label.
-  const [value, ...others] = Object.entries(entity).map(([field, text]) =>
+  const pairs = Object.entries(entity).sort(
+    ([left], [right]) => Number(left === SITE_FIELD) - Number(right === SITE_FIELD),
+  );
+  const [value, ...others] = pairs.map(([field, text]) =>
     field === "host.name" && !/^[\d.]+$|:/.test(text) ? text.split(".")[0] : text,
   );
   const query = new URLSearchParams({

@@ -22,8 +22,11 @@ const SCORE_NAMES = {
   event_count: "event count",
   value_count: "count of distinct values",
   value_sum: "sum",
-  temporal: "count of matched rules",
-  temporal_ordered: "count of rules matched in order",
+};
+/** @type {Partial<Record<string, string>>} The types whose score tells a reader nothing. */
+const OUTCOMES = {
+  temporal: "matched the rules that the condition needs",
+  temporal_ordered: "matched the rules that the condition needs, in order",
 };
 
 /** @param {Alert} alert */
@@ -41,9 +44,11 @@ function createProofBadge(alert) {
 export function renderScore(alert, plotWidth) {
   const delayMs = Date.parse(alert.received_at) - Date.parse(alert.event_time);
   const timespan = formatDuration(Date.parse(alert.window.end) - Date.parse(alert.window.start));
+  const outcome =
+    OUTCOMES[alert.correlation_type] ??
+    `brought the ${SCORE_NAMES[alert.correlation_type] ?? "score"} to ${formatNumber(alert.score)}`;
   const summary =
-    `${formatCount(alert.evidence_count, "event")} within ${timespan} brought the ` +
-    `${SCORE_NAMES[alert.correlation_type] ?? "score"} to ${formatNumber(alert.score)}.` +
+    `${formatCount(alert.evidence_count, "event")} within ${timespan} ${outcome}.` +
     (alert.half_life_ms ? ` Each weight halves every ${formatDuration(alert.half_life_ms)}.` : "");
   const { image, hasCurve } = drawPlot(alert, plotWidth);
   return createCard(
@@ -80,6 +85,18 @@ export function renderScore(alert, plotWidth) {
 /** @param {import("./api.js").Evidence} item */
 function listRules(item) {
   return [...new Set(listMatches(item).map(({ rule }) => rule))];
+}
+
+/**
+ * An item is unverified if its key is revoked, or if this server cannot confirm the alert whose evidence it is.
+ * @param {Alert} alert
+ * @param {import("./api.js").Evidence} item
+ */
+function renderItemProof({ revoked }, { verified, evidence_of: followedIds }) {
+  if (verified) return "Verified";
+  return revoked && !followedIds
+    ? createBadge("danger", "Revoked")
+    : createBadge("warning", "Unconfirmed");
 }
 
 /** @param {number | undefined} lateBySeconds */
@@ -142,7 +159,7 @@ export function renderEvidence(alert, logLines, fetchButton) {
     columns.Fields = (item) => createFieldLinks(item.fields, alert.entity, item.time);
   }
   if (alert.evidence.some((item) => !item.verified)) {
-    columns.Proof = (item) => (item.verified ? "Verified" : createBadge("danger", "Revoked"));
+    columns.Proof = (item) => renderItemProof(alert, item);
   }
   columns.Arrival = (item) => renderArrival(item.late_by_seconds);
   const rows = alert.evidence.flatMap((item, index) => [

@@ -12,9 +12,16 @@ import {
   getElement,
   updateContent,
 } from "./dom.js";
-import { createEntityLink } from "./entity.js";
+import { createEntityLink, loadActivity } from "./entity.js";
 import { renderEvidence, renderProvenance, renderScore } from "./explanation.js";
-import { formatEntity, formatNumber, formatShortTime, formatTime, formatValue } from "./format.js";
+import {
+  formatCount,
+  formatEntity,
+  formatNumber,
+  formatShortTime,
+  formatTime,
+  formatValue,
+} from "./format.js";
 import { createDetail, createLine } from "./list.js";
 import { getPlotWidth } from "./plot.js";
 import { buildRoute, getRoute } from "./route.js";
@@ -64,21 +71,38 @@ function renderPanelRow(finding) {
   return createElement("div", { class: `finding ${finding.level}` }, link);
 }
 
-/** Shows the newest findings that have no alert. After a failure, the incident list reports the error and calls again. */
-export async function refreshFindingPanel() {
+/**
+ * Shows the newest findings that have no alert, and match `search` if it is set. After a failure, the
+ * incident list reports the error and calls again.
+ * @param {string} search
+ */
+export async function refreshFindingPanel(search) {
   const requestNumber = ++panelRequestCount;
-  /** @type {{findings: Alert[]} | undefined} */
-  const reply = await fetchJson(`findings/newest?limit=${PANEL_SIZE}`).catch(() => undefined);
-  if (!reply || requestNumber < panelRequestCount) return;
-  const { findings } = reply;
+  const path = `findings/newest?limit=${PANEL_SIZE}`;
+  /** @type {{findings: Alert[], unsearched_before?: number | null}[] | undefined} */
+  const replies = await Promise.all(
+    [path, ...(search ? [`${path}&${new URLSearchParams({ search })}`] : [])].map((item) =>
+      fetchJson(item),
+    ),
+  ).catch(() => undefined);
+  if (!replies || requestNumber < panelRequestCount) return;
+  const [{ findings }, shown = replies[0]] = replies;
   const recentCount = findings.filter(
     (finding) => Date.now() - Date.parse(finding.received_at) < DAY_MS,
   ).length;
   getElement("finding-count").textContent = recentCount
     ? `${recentCount}${recentCount === PANEL_SIZE ? "+" : ""}`
     : "";
-  getElement("finding-panel").hidden = !findings.length;
-  updateContent("finding-list", ...findings.map(renderPanelRow));
+  getElement("finding-panel").hidden = !shown.findings.length;
+  updateContent("finding-list", ...shown.findings.map(renderPanelRow));
+  const matchCount = search ? shown.findings.length : 0;
+  getElement("finding-matches").textContent = [
+    matchCount > 0 &&
+      `${matchCount === PANEL_SIZE ? "At least " : ""}${formatCount(matchCount, "finding")} below ${matchCount === 1 ? "matches" : "match"}.`,
+    shown.unsearched_before && "Only the newest findings were searched.",
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /** @param {string | null} before */
@@ -124,9 +148,11 @@ async function loadList(before) {
 
 /**
  * @param {Alert} finding
+ * @param {Node | false} activity
  * @param {string} errorMessage
+ * @returns {import("./dom.js").Child[]}
  */
-function renderFinding(finding, errorMessage = "") {
+function renderFinding(finding, activity, errorMessage = "") {
   const evidenceKey = JSON.stringify(finding.evidence);
   /** @type {(id: string, label: string, action: () => Promise<void>) => Node} */
   const createAction = (id, label, action) =>
@@ -136,7 +162,7 @@ function renderFinding(finding, errorMessage = "") {
         (error) => `${label} failed: ${describeError(error)}`,
       );
       if (getRoute().query.get("id") === finding.id)
-        updateContent("findings-view", ...renderFinding(finding, message));
+        updateContent("findings-view", ...renderFinding(finding, activity, message));
     });
   const fetchButton = createAction("fetch-finding-lines", "Fetch log lines", async () => {
     fetched = { evidenceKey, lines: (await fetchJson(`findings/${finding.id}/lines`)).lines };
@@ -162,6 +188,7 @@ function renderFinding(finding, errorMessage = "") {
         )
       : createElement("p", { class: "muted" }, DEFINITION),
     createElement("p", { class: "banner danger", role: "alert" }, errorMessage),
+    activity && activity.cloneNode(true),
     renderScore(finding, getPlotWidth("findings-view")),
     renderEvidence(finding, fetched.evidenceKey === evidenceKey ? fetched.lines : [], fetchButton),
     renderProvenance(finding, exportButton),
@@ -171,7 +198,17 @@ function renderFinding(finding, errorMessage = "") {
 /** @param {URLSearchParams} query */
 export async function loadFindings(query) {
   const id = query.get("id");
-  return id
-    ? renderFinding(await fetchJson(`findings/${encodeURIComponent(id)}`))
-    : [await loadList(query.get("before"))];
+  if (!id) return [await loadList(query.get("before"))];
+  /** @type {Alert} */
+  const finding = await fetchJson(`findings/${encodeURIComponent(id)}`);
+  // A verdict lists only the events that first met its condition. This is an incident's `evidence_window`.
+  const endMs = Date.parse(finding.window.end);
+  const timespanMs = endMs - Date.parse(finding.window.start);
+  const [start, end] = [Date.parse(finding.event_time) - timespanMs, endMs + timespanMs].map(
+    (timeMs) => new Date(timeMs).toISOString(),
+  );
+  return renderFinding(
+    finding,
+    await loadActivity(finding.entity, { start, end }, "findings-view"),
+  );
 }

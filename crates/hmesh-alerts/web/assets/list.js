@@ -9,7 +9,7 @@ import {
   sendRequest,
 } from "./api.js";
 import { createBadge, createElement, getElement, getInput, updateContent } from "./dom.js";
-import { ANY_FIELD, createEntityLink } from "./entity.js";
+import { ANY_FIELD, buildEntityQuery } from "./entity.js";
 import { formatCount, formatEntity, formatShortTime } from "./format.js";
 import { buildRoute } from "./route.js";
 import { createStateBadge } from "./triage.js";
@@ -53,7 +53,7 @@ export class ListPane {
     };
     getElement("newest-page").onclick = () => this.startPolling();
     getElement("older-page").onclick = () => this.startPolling(this.#pageEnd);
-    getElement("show-changes").onclick = () => this.startPolling();
+    getElement("show-changes").onclick = () => this.startPolling(undefined, true);
     getElement("bulk-close").onclick = () => this.#closeChecked();
     getElement("select-all").onclick = () => {
       this.#checkedIds = new Map(
@@ -91,6 +91,10 @@ export class ListPane {
     return this.#rows.findIndex((row) => row.stable_id === id);
   }
 
+  getSearch() {
+    return this.#filters.get("search")?.trim() ?? "";
+  }
+
   getSelectedRow() {
     return this.#rows.find((row) => row.stable_id === this.#selectedId);
   }
@@ -101,6 +105,8 @@ export class ListPane {
     const laterIds = index < 0 ? [] : this.#rows.slice(index).map((row) => row.stable_id);
     this.#paneIncidents.clear();
     [this.#rows, this.#pageEnd] = [this.#latest, this.#latest.at(-1)];
+    for (const id of this.#checkedIds.keys())
+      if (this.#findIndex(id) < 0) this.#checkedIds.delete(id);
     this.#successorId = laterIds.find((id) => this.#findIndex(id) >= 0) ?? "";
   }
 
@@ -125,8 +131,9 @@ export class ListPane {
   /**
    * Follows the first page of matching incidents, or the page after `previous`.
    * @param {Incident} [previous]
+   * @param {boolean} keepsChecks Whether the checked incidents stay so, if the page still has them.
    */
-  startPolling(previous) {
+  startPolling(previous, keepsChecks = false) {
     this.#abortController.abort();
     const { signal } = (this.#abortController = new AbortController());
     const query = new URLSearchParams(
@@ -140,9 +147,10 @@ export class ListPane {
       query.set("before", String(previous.last_sequence));
       query.set("before_time", previous.last_event_time);
     }
+    this.#renderOptions("state", ["open", "acknowledged", "closed"]);
     const scroller = getElement("list-scroll");
     let isFirstReply = true;
-    this.#checkedIds.clear();
+    if (!keepsChecks) this.#checkedIds.clear();
     scroller.scrollTop = 0;
     getElement("list-error").textContent = "";
     const update = async () => {
@@ -166,11 +174,11 @@ export class ListPane {
         ? "No incident matches."
         : "No incidents of level medium or higher. New ones appear here as they arrive.";
       // An incident holds a bounded number of its events' values.
-      const search = this.#filters.get("search")?.trim();
+      const search = this.getSearch();
+      const href = `#entity?${buildEntityQuery({ [ANY_FIELD]: search })}&typed=true`;
       const lookup =
-        !!search && createEntityLink({ [ANY_FIELD]: search }, "Look for it in all events");
+        !!search && createElement("a", { class: "link", href }, "Look for it in all events");
       updateContent("list-empty", ...(this.#rows.length ? [] : [`${emptyText} `, lookup]));
-      this.#renderOptions("state", ["open", "acknowledged", "closed"]);
       for (const facet of ["rule", "site", "assignee"])
         this.#renderOptions(facet, Object.keys(list.counts[facet] ?? {}));
       // An earlier reply may have overwritten a change that has since taken its row out of the filter.

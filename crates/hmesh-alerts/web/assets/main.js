@@ -2,7 +2,7 @@
 
 /** @import { IncidentList, Users } from "./api.js" */
 import { TOKEN_KEY, describeError, fetchJson, pollUntilAborted } from "./api.js";
-import { loadBlocks } from "./blocks.js";
+import { BLOCK_POLL_INTERVAL_MS, loadBlocks } from "./blocks.js";
 import { DetailPane, STATE_BUTTONS } from "./detail.js";
 import { createElement, fillElement, getElement, getInput, updateContent } from "./dom.js";
 import { loadEntity, loadWatchlist } from "./entity.js";
@@ -19,13 +19,15 @@ const VIEW_LOADERS = {
   findings: loadFindings,
   watchlist: loadWatchlist,
   entity: loadEntity,
-  blocks: () => loadBlocks(users, showRoute),
+  blocks: (query) => loadBlocks(query, users, showRoute),
   mutes: loadMutes,
   quarantine: loadQuarantine,
 };
 const VIEWS = ["incidents", "fleet", ...Object.keys(VIEW_LOADERS)];
 const FLEET_POLL_INTERVAL_MS = 3000;
 const VIEW_POLL_INTERVAL_MS = 15_000;
+/** @type {Record<string, string>} The button that Enter presses in each input. */
+const SUBMIT_BUTTON_IDS = { "close-reason": "set-closed", "bulk-reason": "bulk-close" };
 const PLACEHOLDER =
   "Select an incident to see why it was raised. Keys: j and k move, a acknowledges, c closes, r reopens, n writes a note, x selects, / searches.";
 
@@ -51,7 +53,7 @@ function handleListUpdate(list) {
     : "";
   getElement("connection-error").textContent = "";
   fillElement(getElement("connection"), { class: "badge success" }, ["Live"]);
-  refreshFindingPanel();
+  refreshFindingPanel(listPane.getSearch());
   detailPane?.refresh();
 }
 
@@ -102,7 +104,8 @@ function showRoute() {
     const content = await VIEW_LOADERS[currentView](route.query, serverSite);
     if (!signal.aborted) updateContent(id, ...content);
   };
-  pollUntilAborted(signal, VIEW_POLL_INTERVAL_MS, updateView, (error) =>
+  const intervalMs = currentView === "blocks" ? BLOCK_POLL_INTERVAL_MS : VIEW_POLL_INTERVAL_MS;
+  pollUntilAborted(signal, intervalMs, updateView, (error) =>
     updateContent(
       id,
       createElement("p", { class: "banner danger" }, `Loading failed: ${describeError(error)}`),
@@ -118,6 +121,10 @@ function handleKey(event) {
     target instanceof HTMLElement &&
     target.matches("input:not([type=checkbox]), select, textarea")
   ) {
+    if (key === "Enter" && !event.isComposing && target.id in SUBMIT_BUTTON_IDS) {
+      getElement(SUBMIT_BUTTON_IDS[target.id]).click();
+      target.blur();
+    }
     if (key === "Escape" || (key === "Enter" && target.id === "search")) target.blur();
     return;
   }

@@ -21,6 +21,48 @@ import { formatEntity, formatTime } from "./format.js";
 
 const DEFAULT_MUTE_MS = 7 * 86_400_000;
 
+/** @type {HTMLInputElement | undefined} The list of assignees, while keys have changed its value. */
+let unsentAssigneeList;
+let isHandlingKey = false;
+
+export function hasUnsentAssignee() {
+  return !!unsentAssigneeList?.isConnected;
+}
+
+/**
+ * A closed select changes its value at each arrow key or letter. Such a value is sent at Enter, or when
+ * the focus leaves. Escape discards it.
+ * @param {string[]} names
+ * @param {string} assignee
+ * @param {(name: string) => void} assign
+ */
+function createAssigneeList(names, assignee, assign) {
+  const select = createSelect(
+    { id: "assignee", "aria-label": "Assigned to" },
+    [...new Set(["", ...names, assignee])].map((name) => [name, name || "Unassigned"]),
+    assignee,
+    (name) => {
+      unsentAssigneeList = isHandlingKey ? getInput("assignee") : undefined;
+      if (!isHandlingKey) assign(name);
+    },
+  );
+  const sendUnsent = () => {
+    const name = hasUnsentAssignee() ? unsentAssigneeList?.value : undefined;
+    unsentAssigneeList = undefined;
+    if (name !== undefined && name !== assignee) assign(name);
+  };
+  select.onblur = sendUnsent;
+  select.onkeydown = (event) => {
+    isHandlingKey = event.key !== "Enter";
+    setTimeout(() => (isHandlingKey = false));
+    if (event.key === "Escape") getInput("assignee").value = assignee;
+    if (event.key !== "Enter" || !hasUnsentAssignee()) return;
+    event.preventDefault();
+    sendUnsent();
+  };
+  return select;
+}
+
 /** @param {Incident} incident */
 export function createStateBadge({ state, muted, reopen_reason: reopenReason }) {
   return createBadge(state, (muted && "muted") || (reopenReason && "reopened") || state);
@@ -55,6 +97,19 @@ function getDraftKey(incident, users) {
 }
 
 /**
+ * The second click of a double click is ignored, here and on Mute, because another button may have moved under it.
+ * @param {string} rule
+ * @param {SendChange} sendChange
+ */
+function createUnmuteButton(rule, sendChange) {
+  return createButton(
+    { title: `End the mute of ${rule}` },
+    "Unmute",
+    (event) => event.detail < 2 && sendChange("Unmute", "mute", { rule, until: null }),
+  );
+}
+
+/**
  * @param {IncidentDetail} detail
  * @param {Users} allUsers
  * @param {SendChange} sendChange
@@ -64,14 +119,8 @@ export function renderTriage({ incident, history, mutes }, allUsers, sendChange)
   const analysts = users
     .filter(({ role }) => ["analyst", "admin"].includes(role))
     .map(({ name }) => name);
-  const assignee = createSelect(
-    { id: "assignee", "aria-label": "Assigned to" },
-    [...new Set(["", ...analysts, incident.assignee ?? ""])].map((name) => [
-      name,
-      name || "Unassigned",
-    ]),
-    incident.assignee ?? "",
-    (name) => sendChange("Assign", "assignee", { assignee: name }),
+  const assignee = createAssigneeList(analysts, incident.assignee ?? "", (name) =>
+    sendChange("Assign", "assignee", { assignee: name }),
   );
   const note = createElement(
     "textarea",
@@ -93,15 +142,27 @@ export function renderTriage({ incident, history, mutes }, allUsers, sendChange)
       sessionStorage.setItem(draftKey, input.value);
     }),
   );
-  /** @type {(label: string, getUntil: () => string | null) => Node} */
-  const createMuteButton = (label, getUntil) =>
-    createButton(
-      {},
-      label,
-      () =>
-        getInput("mute-date").reportValidity() &&
-        sendChange(label, "mute", { rule: getInput("mute-rule").value, until: getUntil() }),
-    );
+  const sendMute = () => {
+    const until = `${getInput("mute-date").value}T23:59:59.999Z`;
+    if (getInput("mute-date").reportValidity())
+      sendChange("Mute", "mute", { rule: getInput("mute-rule").value, until });
+  };
+  // The rule is in the id, so that a button never changes its rule under the focus.
+  const muteRows = mutes.map(({ rule, until, user, alert_id: alertId }) =>
+    createElement(
+      "div",
+      { id: `mute-of-${rule}`, class: "row" },
+      createElement("span", {}, `${user} has muted ${rule} until ${formatTime(until)} UTC.`),
+      canTriage(allUsers) &&
+        (incident.rules.includes(rule)
+          ? createUnmuteButton(rule, sendChange)
+          : createElement(
+              "a",
+              { class: "link", href: `#incidents/${alertId}` },
+              "End it in its incident",
+            )),
+    ),
+  );
   const defaultDate = new Date(Date.now() + DEFAULT_MUTE_MS).toISOString().slice(0, 10);
   const muteForm = createElement(
     "div",
@@ -113,8 +174,7 @@ export function renderTriage({ incident, history, mutes }, allUsers, sendChange)
     ),
     createElement("label", { for: "mute-date" }, "for this entity until the end of"),
     createElement("input", { id: "mute-date", type: "date", value: defaultDate, required: "" }),
-    createMuteButton("Mute", () => `${getInput("mute-date").value}T23:59:59.999Z`),
-    createMuteButton("Unmute", () => null),
+    createButton({}, "Mute", (event) => event.detail < 2 && sendMute()),
   );
   const rows = history.map((item) =>
     createRow(
@@ -141,13 +201,7 @@ export function renderTriage({ incident, history, mutes }, allUsers, sendChange)
     [canTriage(allUsers) && assignee],
     rows.length > 0 && createTable(["Time (UTC)", "User", "Action"], rows),
     canTriage(allUsers) && noteForm,
-    createElement(
-      "p",
-      {},
-      mutes
-        .map(({ rule, until, user }) => `${user} has muted ${rule} until ${formatTime(until)} UTC.`)
-        .join(" "),
-    ),
+    createElement("div", {}, ...muteRows),
     canTriage(allUsers) && muteForm,
   );
 }

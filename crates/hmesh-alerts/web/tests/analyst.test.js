@@ -20,16 +20,11 @@ import {
   signIn,
   waitForText,
 } from "./browser.js";
+import { formatLogin } from "./logins.js";
 
 setUpSession({ usesBuiltInRules: true });
 
 const SPRAYER = "198.51.100.7";
-let lastPort = 1024;
-
-function formatLogin(address, userName, host, timeMs, outcome = "Failed") {
-  const message = `${outcome} password for ${userName} from ${address} port ${++lastPort} ssh2`;
-  return `${new Date(timeMs).toISOString()} ${host} sshd[812]: ${message}`;
-}
 
 /** Sends `count` failed logins, alternating between two hosts with their own collectors. */
 async function sendSpray(address, count, hosts = ["gate-1", "gate-2"]) {

@@ -5,10 +5,12 @@ import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import {
+  MINUTE_MS,
   checkLayouts,
   clickButton,
   cluster,
   openIncident,
+  openPage,
   openView,
   page,
   sendGuesses,
@@ -53,6 +55,7 @@ test("only an analyst with may_block blocks, and the page names the site that la
 
   await cluster.runAction("heal");
   await waitForLacking("");
+  page.once("dialog", (dialog) => dialog.accept());
   await row.getByRole("button", { name: "Unblock" }).click();
   await cluster.waitForJson("blocks/commands", ({ commands }) => commands.length === 0);
   assert.deepEqual(await cluster.fetchJson("blocks"), { blocks: [] });
@@ -66,4 +69,23 @@ test("a nested rule names the branch that matched, and its automatic block links
   await openView("Blocks");
   await page.getByRole("link", { name: "rule destruction" }).click();
   await waitForText("Matched: Two deletions.");
+});
+
+test("a vessel whose crew has muted the entity is not listed as blocking it", async () => {
+  const deletion = { "event.action": "deletion", "user.name": "mallory" };
+  const sendDeletions = async (site, timeMs) => {
+    for (const number of [1, 2]) await cluster.sendEvent(`${site}-00${number}`, timeMs, deletion);
+  };
+  await sendDeletions("vessel-01", Date.now() - 5 * 60 * MINUTE_MS);
+  const crewPage = await openPage("vessel-01-001", `#token=${cluster.manifest.token}`);
+  await crewPage.locator(".incident", { hasText: "mallory" }).click();
+  await crewPage.getByLabel("Muted rule").selectOption("destruction");
+  await crewPage.getByRole("button", { name: "Mute", exact: true }).click();
+  await crewPage.getByText("has muted destruction").waitFor();
+  await crewPage.close();
+  await sendDeletions("port-01", Date.now());
+  await openView("Blocks");
+  const row = page.locator("#blocks-view").getByRole("row", { name: "mallory" });
+  await row.getByText("Blocked in port-01, port-02, vessel-02").waitFor();
+  await row.getByText("because of a mute there, in vessel-01").waitFor();
 });

@@ -23,6 +23,11 @@ export let page;
 const pageErrors = [];
 let browser;
 
+export function launchBrowser(args = []) {
+  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
+  return chromium.launch({ executablePath, args });
+}
+
 export async function openPage(serverName, fragment = "") {
   const url = cluster.getUrl(serverName);
   const newPage = await browser.newPage({ viewport: LAPTOP });
@@ -65,6 +70,8 @@ export const clickButton = (name) => findButton(name).click();
 export const waitForText = (text) =>
   page.getByText(text).filter({ visible: true }).first().waitFor();
 
+export const showRoute = (hash) => page.evaluate((text) => (globalThis.location.hash = text), hash);
+
 export async function openView(hasText) {
   await page.locator("nav a", { hasText }).click();
   await page.locator("nav a[aria-current=true]", { hasText }).waitFor();
@@ -91,9 +98,7 @@ export async function sendGuesses(userName, nodeNames = PORT_NODES, timeMs = Dat
 export function setUpSession(clusterOptions) {
   before(async () => {
     await cluster.start(clusterOptions);
-    const executablePath =
-      process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
-    browser = await chromium.launch({ executablePath });
+    browser = await launchBrowser();
     page = await openPage("console");
   });
 

@@ -11,6 +11,7 @@ import {
   findIncident,
   page,
   setUpSession,
+  showRoute,
   signIn,
   waitForText,
 } from "./browser.js";
@@ -20,7 +21,6 @@ setUpSession({ usesBuiltInRules: true });
 const [ADDRESS, START_MS] = ["198.51.100.23", Date.now() - 10 * MINUTE_MS];
 const VESSEL_LINE = `${new Date(START_MS).toISOString()} bridge.ship.example sshd[812]: Failed password for <b>ops</b> from ${ADDRESS} port 4022 ssh2`;
 
-const showRoute = (hash) => page.evaluate((text) => (globalThis.location.hash = text), hash);
 const clickLink = (name) => page.getByRole("link", { name }).click();
 
 /** Opens `hash` from the empty form, and returns the heading of the result. */

@@ -169,7 +169,7 @@ test("a bulk close leaves an incident open that gained an alert after the select
   await sendGuesses("user25", PORT_NODES, Date.parse(incidents[0].window.end));
   await findIncident("user25").getByText("2 alerts").waitFor();
   await clickButton("Close 1 incident");
-  await waitForText("1 incident gained an alert meanwhile, and stayed open.");
+  await waitForText("1 incident gained an alert or new activity meanwhile, and stayed open.");
 });
 
 test("an incident of level low is hidden by default, and search finds it", async () => {
