@@ -11,6 +11,6 @@ It also looked for delivered ends only under the outputs that had a cursor, whic
 
 The `deliver` annotation now carries its problems' messages, and storing one restores them. The open occurrence is always the first whose end no server has reported, to any destination. Earlier releases ignore the new field.
 
-A second console learns of the first one's problems in the same way. If only one of them sees a problem, the other would end it each time that it starts. So a watcher ends a problem again only after it has seen it itself.
+Only the deliveries to a console's own receivers are restored, or one that was cut off would tell the others' receivers that every site had been silent. A second console with the same output learns of the first one's problems in this way too. If only one of them sees a problem, the other would end it each time that it starts. So a watcher ends a problem again only after it has seen it itself.
 
 A repair of the store did not copy `reports` either, which also lost undelivered audit records. It does now.

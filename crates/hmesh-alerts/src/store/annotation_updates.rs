@@ -35,8 +35,8 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
     match &annotation.action {
         // An action on this server follows the alerts that it has stored.
         Action::Mute { entity, .. } if is_logged => requeue::apply_mutes(connection, entity)?,
-        Action::Deliver { keys, problems, .. } => {
-            reports::restore_problems(connection, keys, problems)?
+        Action::Deliver { .. } => {
+            reports::restore_delivered_problems(connection, &annotation.action)?
         }
         Action::Attempt {
             position: Some(position),

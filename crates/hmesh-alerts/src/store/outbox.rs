@@ -169,6 +169,14 @@ impl Outbox {
         }
         loop {
             let load = self.write(move |outbox, transaction| {
+                if outbox.receiver.kind == MessageKind::FleetProblems {
+                    let destination = &outbox.receiver.destination;
+                    super::reports::register_problem_output(
+                        transaction,
+                        &outbox.name,
+                        destination,
+                    )?;
+                }
                 if outbox.check_hold(transaction)? {
                     return Ok(Some(Vec::new()));
                 }

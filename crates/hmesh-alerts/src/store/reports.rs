@@ -159,17 +159,53 @@ pub fn start_problem(transaction: &Connection, mut report: Report) -> Result<()>
 
 /// Adds `problems`, and opens or ends the occurrences of the message `keys`. So a store that has lost its
 /// reports still ends each problem whose start a receiver has.
-pub fn restore_problems(
-    transaction: &Connection,
-    keys: &[String],
-    problems: &[Report],
-) -> Result<()> {
+fn restore_problems(transaction: &Connection, keys: &[String], problems: &[Report]) -> Result<()> {
     (problems.iter()).try_for_each(|report| insert_report(transaction, report))?;
     for (problem, number) in keys.iter().filter_map(|key| parse_problem_key(key)) {
         let start_key = find_open_occurrence(transaction, problem, number)?;
         open_occurrence(transaction, problem, &start_key)?;
     }
     Ok(())
+}
+
+/// Applies [`restore_problems`] to the delivery `action`, if an output of this store has its receiver.
+/// Other receivers' problems may be those of a console that was cut off.
+pub fn restore_delivered_problems(transaction: &Connection, action: &Action) -> Result<()> {
+    let mut select_output =
+        transaction.prepare_cached("SELECT 1 FROM outputs WHERE destination = ?")?;
+    match action {
+        Action::Deliver {
+            destination,
+            keys,
+            problems,
+        } if select_output.exists([destination])? => restore_problems(transaction, keys, problems),
+        _ => Ok(()),
+    }
+}
+
+/// Gives the output of problems `name` its row, unless it has one, and then restores what `destination`
+/// has received so far.
+pub fn register_problem_output(
+    transaction: &Connection,
+    name: &str,
+    destination: &str,
+) -> Result<()> {
+    let mut insert =
+        transaction.prepare_cached("INSERT OR IGNORE INTO outputs VALUES (?, 0, ?)")?;
+    if insert.execute([name, destination])? == 0 {
+        return Ok(());
+    }
+    let deliveries = transaction
+        .prepare(
+            "SELECT document FROM annotations WHERE id IN (
+                 SELECT annotation_id FROM deliveries WHERE destination = ?
+                 AND (message_key GLOB '*-started' OR message_key GLOB '*-ended')
+             ) ORDER BY time_ms",
+        )?
+        .query_map([destination], get_document)?
+        .collect::<Result<Vec<Annotation>>>()?;
+    (deliveries.iter())
+        .try_for_each(|annotation| restore_delivered_problems(transaction, &annotation.action))
 }
 
 /// Adds `report` from a damaged store. An incident's update follows from its annotation instead.

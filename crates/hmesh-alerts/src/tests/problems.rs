@@ -53,9 +53,21 @@ async fn a_new_disk_continues_a_problem_from_each_of_its_delivered_messages() {
     ];
     let (_directory, original) = TestServer::start_console().await;
     for (index, expected) in messages.into_iter().enumerate() {
-        let (_directory, restored) = TestServer::start_console().await;
-        copy_annotations(&original.store, &restored.store).await;
-        for store in [&restored.store, &original.store] {
+        let [(_first_directory, early), (_second_directory, late)] = [
+            TestServer::start_console().await,
+            TestServer::start_console().await,
+        ];
+        // The annotations arrive before one store's output has started, and after the other's.
+        copy_annotations(&original.store, &early.store).await;
+        for store in [&early.store, &late.store] {
+            assert!(
+                deliver_keys(store, MessageKind::FleetProblems)
+                    .await
+                    .is_empty()
+            );
+        }
+        copy_annotations(&original.store, &late.store).await;
+        for store in [&early.store, &late.store, &original.store] {
             match index % 2 {
                 0 => start_problem(store).await,
                 _ => end_open_problems(store).await,
@@ -66,6 +78,21 @@ async fn a_new_disk_continues_a_problem_from_each_of_its_delivered_messages() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn a_console_sends_no_problem_that_another_has_sent_to_its_own_receiver() {
+    let [(_first_directory, first), (_second_directory, second)] = [
+        TestServer::start_console().await,
+        TestServer::start_console().await,
+    ];
+    let kind = MessageKind::FleetProblems;
+    let outbox = Outbox::for_receiver(second.store.clone(), "pager".into(), "b", kind, |_| true);
+    outbox.load_entries(64).await.unwrap();
+    start_problem(&first.store).await;
+    deliver_keys(&first.store, kind).await;
+    copy_annotations(&first.store, &second.store).await;
+    assert!(outbox.load_entries(64).await.unwrap().is_empty());
 }
 
 #[tokio::test]
