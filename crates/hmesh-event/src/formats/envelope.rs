@@ -158,7 +158,6 @@ fn map_decoded_cef<'a>(original: Option<&'a str>, record: &mut Record<'a>) {
 fn unwrap_body<'a>(body: &'a str, record: &mut Record<'a>) -> Option<()> {
     (record.wrapper_count == 0).then_some(())?;
     record.wrapper_count += 1;
-    let envelope = Content::Document(record.arena.alloc_slice_copy(&record.fields));
     record.fields.retain(|field| field.name != BODY_FIELD);
     let header = Header {
         message: body,
@@ -172,14 +171,7 @@ fn unwrap_body<'a>(body: &'a str, record: &mut Record<'a>) -> Option<()> {
         record.replace_with_text(body);
         return Some(());
     }
-    let mut inner = record.create_nested();
-    parse_embedded_document(&header, &mut inner)?;
-    if is_undated_ecs_document(&inner) {
-        record.content = Some(envelope);
-        take_envelope_identity(&mut inner, record);
-    }
-    record.merge_nested(inner);
-    Some(())
+    parse_embedded_document(&header, record)
 }
 
 /// Parses the message of `header` if it is a JSON object.
@@ -330,15 +322,13 @@ fn unwrap_line<'a>(
         inner.add_field("message", header.message, ValueKind::String);
     }
     inner.position = read_position(&BEATS_POSITION, &header, record);
+    let is_shipped_ecs = || {
+        is_undated_ecs_document(&inner) && (has_json_body || !record.get("log.offset").is_empty())
+    };
     // A pack's parser that finds no time leaves the identity as it is without that parser.
-    let is_undated = inner.is_dated_by_parser == Some(false) && (!has_time || has_container_prefix);
-    if !has_time
-        && !has_tag
-        && is_undated_ecs_document(&inner)
-        && !record.get("log.offset").is_empty()
-    {
-        take_envelope_identity(&mut inner, record);
-    }
+    let is_undated = (inner.is_dated_by_parser == Some(false)
+        && (!has_time || has_container_prefix))
+        || (!has_time && !has_tag && is_shipped_ecs());
     let is_document_without_parser = !has_header && (!has_tag || is_application_event(record));
     if inner.is_dated_by_parser == Some(true) && is_document_without_parser {
         record.freeze_document();
@@ -381,12 +371,4 @@ fn is_undated_ecs_document(document: &Record<'_>) -> bool {
         && document.unrecognised_program.is_none()
         && (document.content).is_some_and(|content| !content.has_id())
         && !has_own_time(document)
-}
-
-/// Gives `document` the time and identity of `envelope`. Its mark has those that release 0.3.3 gave it.
-fn take_envelope_identity<'a>(document: &mut Record<'a>, envelope: &mut Record<'a>) {
-    envelope.freeze_document();
-    let content = std::mem::replace(&mut document.content, envelope.content);
-    let time_ms = std::mem::replace(&mut document.time_ms, envelope.time_ms);
-    document.former_dating = time_ms.map(|time_ms| FormerDating { time_ms, content });
 }

@@ -7,7 +7,7 @@
 use crate::parse_ip_address;
 use crate::record::Record;
 use crate::syslog::Header;
-use crate::text::{split_first, split_word};
+use crate::text::{split_first, split_word, strip_any_prefix};
 
 /// Returns the whole message of `header`, if its tag is the first word of that.
 #[inline]
@@ -21,7 +21,7 @@ pub(super) fn restore_message<'a>(header: &Header<'a>, record: &Record<'a>) -> O
         // RouterOS's topics, PAN-OS's columns, or Snare's.
         _ if tag.contains(',') || tag.starts_with("MSWinEventLog") => true,
         _ if message.starts_with("- ") => parse_ip_address(tag).is_some(),
-        _ => is_packet_log_after_prefix(message),
+        _ => is_packet_log_after_prefix(tag, message),
     };
     is_first_word.then(|| {
         join_words(
@@ -37,17 +37,17 @@ fn join_words<'a>(tag: &str, tag_end: &str, message: &str, record: &Record<'a>) 
     bumpalo::format!(in record.arena, "{}{} {}", tag, tag_end, message).into_bump_str()
 }
 
-/// Returns whether `message` is RouterOS's `CHAIN: in:… out:…`, after at most one more word of a log prefix.
+/// Returns whether `tag` and `message` are RouterOS's `PREFIX CHAIN: in:…`. The prefix may have a second
+/// word only after a verdict, because a program's line may be one word and then a client's text.
 #[inline]
-fn is_packet_log_after_prefix(message: &str) -> bool {
-    let (first_word, rest) = split_word(message);
-    let rest = match first_word.ends_with(':') {
-        true => rest,
-        false => Some(split_word(rest))
-            .filter(|(chain, _)| chain.ends_with(':'))
-            .map_or("", |(_, rest)| rest),
+fn is_packet_log_after_prefix(tag: &str, message: &str) -> bool {
+    let is_verdict = || {
+        let word = tag.split(['-', '_']).next().unwrap_or(tag);
+        (["drop", "reject", "accept"].iter()).any(|verdict| word.eq_ignore_ascii_case(verdict))
     };
-    rest.starts_with("in:") && rest.contains(" out:")
+    let is_packet_log = |text| split_word(text).1.starts_with("in:");
+    (strip_any_prefix(message, &["input: ", "forward: "]).is_some() && is_packet_log(message))
+        || (is_verdict() && (is_packet_log(message) || is_packet_log(split_word(message).1)))
 }
 
 /// rsyslog ends a tag at a slash, and so cuts PAN-OS's `1,2027/01/08` after the year. Returns the `/01/08`

@@ -200,7 +200,9 @@ fn normalize_header<'a>(header: &mut Header<'a>, record: &mut Record<'a>) {
             bumpalo::format!(in record.arena, "{}{}{}", program, separator, header.message)
                 .into_bump_str();
     } else if let Some(message) = false_tag::restore_message(header, record) {
-        record.text_without_tag = Some(header.message);
+        // The lines of several clients may have one rest, and equal marks would pair them.
+        record.text_without_tag =
+            Some(header.message).filter(|_| crate::parse_ip_address(header.program).is_none());
         (header.program, header.message) = ("", message);
     }
     let message = skip_prefix(header.message, "\u{feff}").trim_ascii_start();

@@ -239,19 +239,27 @@ fn a_shipped_json_line_without_a_time_keeps_the_identity_of_its_envelope() {
 
 #[test]
 fn equal_ecs_lines_without_a_time_or_an_id_are_as_many_events_as_their_envelopes() {
-    for (body_name, envelope) in [
-        (hmesh_event::BODY_FIELD, json!({})),
-        ("message", json!({"log.offset": 7, "log.file.path": "/a"})),
+    for envelope in [
+        json!({hmesh_event::JSON_BODY_FIELD: true}),
+        json!({"log.offset": 7, "log.file.path": "/a"}),
     ] {
         for (id, is_distinct) in [("", true), ("a", false)] {
             let [first, second] = ["100", "200"].map(|fraction| {
                 let mut envelope = envelope.clone();
                 envelope["@timestamp"] = format!("2027-01-08T09:59:00.{fraction}Z").into();
-                envelope[body_name] = json!({"source.ip": "192.0.2.1", "event.id": id})
+                envelope["message"] = json!({"source.ip": "192.0.2.1", "event.id": id})
                     .to_string()
                     .into();
                 assert_fields(&envelope.to_string(), json!({"source.ip": "192.0.2.1"}));
-                get_fingerprints(&envelope.to_string())
+                let (mut parser, line) = (hmesh_event::Parser::default(), envelope.to_string());
+                // Equal marks would pair the two events.
+                assert_eq!(
+                    crate::parse_event(&mut parser, &line)
+                        .iter_former_identities()
+                        .count(),
+                    0
+                );
+                get_fingerprints(&line)
             });
             assert_eq!(
                 first != second,

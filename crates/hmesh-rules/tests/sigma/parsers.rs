@@ -357,7 +357,7 @@ fn a_line_whose_first_word_a_relay_has_made_its_tag_is_the_same_event() {
         let identity = get_identity(&mut parser, &direct);
         assert_eq!(get_identity(&mut parser, &relayed), identity, "{relayed}");
     }
-    let quoted = format!("<14>1 2027-01-08T09:00:00Z web app - - - no page drop {packet}");
+    let quoted = format!("<14>1 2027-01-08T09:00:00Z web app - - - denied {packet}");
     assert_fields(&mut parser, &quoted, json!({"source.ip": null}));
 }
 
