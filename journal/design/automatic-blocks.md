@@ -29,9 +29,8 @@ The first version hid a block until its evidence was no longer in the future. In
 
 An episode can have several verdicts, and evidence slides into the next window. A block therefore counts as issued at the start of its window, or at its oldest event if that is earlier.
 With the decision's time, a second decider, or one more event in the next window, would have brought the block back. The price is that an unblock also prevents a block for a new attack in the same window.
-If the events are dated ahead, the decision's time counts instead. A server dates a command after every block that it holds, so such events would otherwise date
-manual blocks ahead too, and those would outlast an unblock from a cut-off server. Two cases remain ([N220](../bugs/trust/N220-block-returns-after-unblock.md)). An episode whose window and events are all still in the future blocks again if a second
-verdict is decided after the unblock. And a decider whose clock is ahead as well dates later commands ahead, as a server with a fast clock does.
+If the events are dated ahead, the time of the episode's first decision counts instead ([N220](../bugs/trust/N220-block-returns-after-unblock.md)). A server dates a command after the blocks of its values, so such events would otherwise date
+manual blocks ahead too, and those would outlast an unblock from a cut-off server.
 
 ## What a compromised node can do
 

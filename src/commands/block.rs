@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use hmesh_console::ApiClient;
+use hmesh_console::{ApiClient, StatusError};
 use hmesh_proto::{BlockList, ControlCommand, Timestamp, canonicalize_block_value};
 use jiff::SpanRelativeTo;
+use reqwest::{Method, StatusCode};
 
 use super::control::{OperatorArguments, Submission, wait_for_status};
 
@@ -40,6 +41,31 @@ pub struct BlockArguments {
     site_names: Vec<String>,
 }
 
+/// How the server's records bear on the values of a command.
+#[derive(serde::Deserialize)]
+struct Conflicts {
+    min_issue_ms: Option<i64>,
+    covering_networks: Vec<String>,
+}
+
+/// Returns `None` from release 0.3.3.
+async fn fetch_conflicts(
+    client: &ApiClient,
+    list: &BlockList,
+) -> anyhow::Result<Option<Conflicts>> {
+    let request = client.build_request(Method::POST, "/v1/control/block-conflicts");
+    match ApiClient::send(request.json(list)).await {
+        Ok(response) => Ok(Some(response.json().await?)),
+        Err(error)
+            if (error.downcast_ref::<StatusError>())
+                .is_some_and(|error| error.status == StatusCode::NOT_FOUND) =>
+        {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
 impl ListArguments {
     fn read_list(&self) -> anyhow::Result<BlockList> {
         let field = BlockList::new(&self.field, [])?.field;
@@ -59,7 +85,8 @@ impl ListArguments {
         })
     }
 
-    /// Submits the command that `build_command` makes of the values and their description.
+    /// Submits the command that `build_command` makes of the values and their description. Fails afterwards
+    /// if it is an unblock that leaves a value blocked.
     fn submit_list(
         self,
         build_command: impl FnOnce(BlockList, String) -> (ControlCommand, String),
@@ -71,17 +98,44 @@ impl ListArguments {
         };
         let (command, summary) = build_command(list, description);
         command.check_size()?;
-        self.operator.submit_command(async |_, client: &ApiClient| {
-            // This fails at a server that may lack the earlier commands.
-            client.fetch_bytes("/v1/control/revocations").await?;
-            let status = wait_for_status(client, |_| true).await?;
-            let status = status.context("the server's release has no blocks")?;
-            Ok(Submission {
-                command,
-                summary,
-                min_issue_ms: status.min_block_issue_ms,
-            })
-        })
+        let mut covering_networks = Vec::new();
+        self.operator
+            .submit_command(async |_, client: &ApiClient| {
+                // This fails at a server that may lack the earlier commands.
+                client.fetch_bytes("/v1/control/revocations").await?;
+                let status = wait_for_status(client, |_| true).await?;
+                let status = status.context("the server's release has no blocks")?;
+                let mut min_issue_ms = status.min_block_issue_ms;
+                let is_dated_ahead = min_issue_ms > Some(jiff::Timestamp::now().as_millisecond());
+                let conflicts = match &command {
+                    ControlCommand::Block { list, .. } if is_dated_ahead => {
+                        fetch_conflicts(client, list).await?
+                    }
+                    ControlCommand::Unblock(list) => fetch_conflicts(client, list).await?,
+                    _ => None,
+                };
+                if let Some(conflicts) = conflicts {
+                    min_issue_ms = conflicts.min_issue_ms;
+                    if matches!(command, ControlCommand::Unblock(_)) {
+                        covering_networks = conflicts.covering_networks;
+                    }
+                }
+                let summary = match covering_networks.is_empty() {
+                    true => summary,
+                    false => "Ended the blocks that name these values".to_owned(),
+                };
+                Ok(Submission {
+                    command,
+                    summary,
+                    min_issue_ms,
+                })
+            })?;
+        ensure!(
+            covering_networks.is_empty(),
+            "still blocked as part of {}; unblock that network, or add the value to lists/never_block.txt",
+            covering_networks.join(", ")
+        );
+        Ok(())
     }
 }
 

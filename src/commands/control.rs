@@ -256,6 +256,15 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
                         identity.name
                     );
                 }
+                if !arguments.force && !cache.is_stored() {
+                    let status = wait_for_status(client, |status| !status.is_awaiting_refill).await?;
+                    ensure!(
+                        !status.is_some_and(|status| status.is_awaiting_refill),
+                        "the server started with an empty disk, and no peer has refilled it, so this may undo all \
+                         commands of {}. Use another server, or pass --force",
+                        identity.name
+                    );
+                }
                 let revocations =
                     cache.merge_positions(ControlCommand::list_signed_revocations(
                         trust_root,

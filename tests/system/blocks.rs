@@ -123,12 +123,15 @@ fn a_large_file_is_one_command_and_a_dangerous_block_is_refused() {
     ] {
         expect_success(run_operator(&fleet, "port-01-002", command));
     }
+    let head = client.build_request(Method::HEAD, "/v1/decisions/stream");
+    assert_eq!(head.send().unwrap().status(), StatusCode::OK);
     let changes = poll_stream();
+    assert!(i32::try_from(changes["new"][0]["id"].as_i64().unwrap()).is_ok());
     let list_values = |name: &str| {
         let decisions = changes[name].as_array().unwrap().iter();
         Vec::from_iter(decisions.map(|decision| decision["value"].as_str().unwrap()))
     };
-    assert_eq!(list_values("deleted"), ["100.0.0.1", "100.0.0.2"]);
+    assert_eq!(list_values("deleted"), ["100.0.0.1"]);
     assert_eq!(list_values("new"), ["100.0.0.2"]);
     let find_decisions = |ip| {
         client
@@ -137,4 +140,38 @@ fn a_large_file_is_one_command_and_a_dangerous_block_is_refused() {
     };
     assert_eq!(find_decisions("100.0.0.1"), Value::Null);
     assert_eq!(find_decisions("100.0.0.3")[0]["type"], "ban");
+}
+
+#[test]
+fn an_extended_block_is_sent_again_after_its_former_end_and_a_covered_unblock_fails() {
+    let (fleet, node) = (Fleet::start(&[("port", 1, 1)]), "port-01-001");
+    wait_for_list(&fleet, node, "", RECOVERY_TIMEOUT);
+    let client = fleet.get_client(node);
+    let poll_stream = || client.get_json::<Value>("/v1/decisions/stream").unwrap();
+    for duration in ["1h", "5s"] {
+        let command = format!("block source.ip 198.51.100.5 --for {duration}");
+        expect_success(run_operator(&fleet, node, &command));
+        if duration == "1h" {
+            assert_eq!(poll_stream()["new"][0]["value"], "198.51.100.5");
+        }
+    }
+    // A bouncer that has taken the shorter block drops the value at its end.
+    assert!(wait_until(RECOVERY_TIMEOUT, || {
+        let changes = poll_stream();
+        assert_eq!(changes["deleted"], json!([]));
+        changes["new"][0]["value"] == "198.51.100.5"
+    }));
+
+    expect_success(run_operator(
+        &fleet,
+        node,
+        "block source.ip 198.51.100.0/24 --for 1h",
+    ));
+    let unblock = |values: &str| run_operator(&fleet, node, &format!("unblock source.ip {values}"));
+    expect_failure(
+        unblock("198.51.100.5"),
+        "still blocked as part of 198.51.100.0/24",
+    );
+    expect_success(unblock("198.51.100.5 198.51.100.0/24"));
+    wait_for_list(&fleet, node, "", DETECTION_TIMEOUT);
 }

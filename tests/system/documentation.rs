@@ -96,3 +96,26 @@ fn the_tutorial_s_commands_lead_to_an_alert_and_a_block() {
         "{stdout}"
     );
 }
+
+#[test]
+fn the_documented_responding_rule_keeps_a_vessel_s_private_addresses_in_its_site() {
+    let page = include_str!("../../docs/responding.md");
+    let (_, text) = page.split_once("rules/respond.yml <<'EOF'\n").unwrap();
+    let mut sources = hmesh_rules::get_builtin_sources("builtin").unwrap();
+    sources.push(hmesh_rules::RuleSource {
+        path: "respond.yml".to_owned(),
+        text: text.split_once("\nEOF").unwrap().0.to_owned(),
+    });
+    let pack = hmesh_rules::RulePack::compile(&sources).unwrap();
+    let get_site_local = |name: &str| {
+        let mut correlations = pack.correlations().iter();
+        &correlations
+            .find(|rule| rule.name == name)
+            .unwrap()
+            .site_local
+    };
+    assert_eq!(
+        get_site_local("ten_failed_logins"),
+        get_site_local("ip_risk")
+    );
+}

@@ -75,11 +75,11 @@ mod wire;
 
 pub use address::Address;
 pub use config::*;
-pub use control::responses::REPORTED_BLOCK_COUNT;
+pub use control::responses::SuppressionParser;
 pub use control::{
     BlockList, BlockRecord, BlockSnapshot, BlockTable, ControlCommand, ControlError, ControlStatus,
-    Renewal, Retirements, SignedPack, Unblocks, canonicalize_block_field, canonicalize_block_value,
-    import_pack, import_revocations, parse_network, sign_control,
+    Renewal, ReportedRecords, Retirements, SignedPack, Unblocks, canonicalize_block_field,
+    canonicalize_block_value, import_pack, import_revocations, parse_network, sign_control,
 };
 pub use hmesh_api::*;
 pub use hmesh_log::encoding;

@@ -4,6 +4,7 @@
 //! adds its filters and its `logsource` routing, resolves the correlations, and compiles all
 //! expressions into one index (`matcher`).
 
+mod blocking;
 mod continuation;
 mod correlation;
 mod diagnostics;
@@ -20,6 +21,7 @@ mod site_local;
 mod source;
 mod version1;
 
+pub use blocking::check_block_field;
 pub use continuation::{
     ChangeReport, Continuation, FormerVersion, PackHeader, RuleHistory, Scope, continue_pack,
     continue_pack_since, inherit_by_definition, inherit_renames, stamp_sources,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use hmesh_event::{Event, ParserSet};
 
+use crate::blocking::{NEVER_BLOCK_LIST, check_exemptions};
 use crate::continuation::lineage::{LINEAGE_PATH, Lineage};
 use crate::continuation::stamps::{apply_stamps, read_stamps};
 use crate::continuation::{Definition, RuleHistory, RuleIdentity};
@@ -83,6 +84,10 @@ impl RulePack {
         let mut catalog = Catalog::default();
         for RuleSource { path, text } in sources {
             if let Some(name) = get_list_name(path) {
+                if name == NEVER_BLOCK_LIST {
+                    let errors = check_exemptions(text);
+                    ambiguities.extend(errors.map(|error| error.into_rule_error(path, None)));
+                }
                 let warnings = catalog.lists.insert(name, text).into_iter();
                 list_warnings.extend(warnings.map(|warning| warning.into_rule_error(path, None)));
             } else if path == LINEAGE_PATH {
@@ -127,8 +132,12 @@ impl RulePack {
         for (index, correlation) in &correlations {
             let document = &catalog.documents[*index];
             match parse_response(document, correlation) {
-                Ok(response) => {
-                    responses.extend(response.map(|response| (correlation.name.clone(), response)))
+                Ok(None) => {}
+                Ok(Some(response)) => {
+                    let build_error = |reason| document.build_error(reason);
+                    ambiguities.extend(response.check_field(correlation).err().map(build_error));
+                    list_warnings.extend(Response::check_proof_size(correlation).map(build_error));
+                    responses.insert(correlation.name.clone(), response);
                 }
                 Err(error) => ambiguities.push(document.locate_error(error)),
             }
@@ -232,7 +241,7 @@ impl RulePack {
             warnings,
             matcher: Matcher::compile(&expressions),
             parsers: PackParsers::default(),
-            never_block: (catalog.lists.get_values("never_block").iter())
+            never_block: (catalog.lists.get_values(NEVER_BLOCK_LIST).iter())
                 .map(|value| (*value).to_owned())
                 .collect(),
             recent_feature: None,

@@ -1,5 +1,7 @@
 //! Finds the stored annotations that a vessel or the automatic blocks need.
 
+use std::collections::BTreeSet;
+
 use hmesh_api::Audience;
 use hmesh_identity::{Role, SiteId};
 use hmesh_verdict::alert::Alert;
@@ -124,14 +126,13 @@ fn add_incident_exports(
         }
         for &name in (vessels.iter()).filter(|name| annotation.vessel.as_ref() != Some(**name)) {
             let payloads = match is_console {
-                true => anchor_annotation(&alerts, name, &annotation, &payload)?,
-                false => vec![payload.clone()],
+                true => anchor_annotation(&alerts, incident, name, &annotation, &payload)?,
+                false => vec![vec![payload.clone()]],
             };
-            add_export(
-                Audience::Vessel(SiteId::from_name(name)),
-                context.retention_ms,
-                payloads,
-            );
+            let audience = Audience::Vessel(SiteId::from_name(name));
+            for copies in payloads {
+                add_export(audience, context.retention_ms, copies);
+            }
         }
     }
     Ok(())
@@ -163,32 +164,53 @@ fn find_block_duration_ms(
     Some(context.rules.get_response(rule.id())?.duration_ms)
 }
 
-/// A vessel has only the alerts that involve it. Returns `payload` if it names one of those, and otherwise
-/// a copy for each, unless it is about its alert alone.
+/// A vessel has only the alerts that involve it. Returns the copies of `payload` that name those, in groups of
+/// which the vessel needs one each.
 fn anchor_annotation(
     alerts: &[Alert],
+    incident: &Incident,
     vessel_name: &str,
     annotation: &Annotation,
     payload: &[u8],
-) -> Result<Vec<Vec<u8>>> {
-    let anchors = (alerts.iter())
-        .filter(|alert| alert.evidence.iter().any(|item| item.site == vessel_name))
-        .map(|alert| &alert.id);
-    if anchors.clone().any(|id| *id == annotation.alert_id) {
-        return Ok(vec![payload.to_vec()]);
+) -> Result<Vec<Vec<Vec<u8>>>> {
+    let mut anchors = Vec::from_iter(
+        (alerts.iter()).filter(|alert| alert.evidence.iter().any(|item| item.site == vessel_name)),
+    );
+    if anchors.iter().any(|alert| alert.id == annotation.alert_id)
+        || matches!(
+            annotation.action,
+            Action::MarkSingleSource { .. } | Action::ClearSingleSource
+        )
+    {
+        return Ok(vec![vec![payload.to_vec()]]);
     }
-    if matches!(
-        annotation.action,
-        Action::MarkSingleSource { .. } | Action::ClearSingleSource
-    ) {
-        return Ok(Vec::new());
-    }
-    let encode_copy = |alert_id: &String| {
+    let encode_copy = |alert: &Alert| {
         let copy = Annotation {
-            alert_id: alert_id.clone(),
+            alert_id: alert.id.clone(),
             ..annotation.clone()
         };
-        Ok(Json(copy).encode()?.into_bytes())
+        match alert.id == annotation.alert_id {
+            true => Ok(payload.to_vec()),
+            false => Ok(Json(copy).encode()?.into_bytes()),
+        }
     };
-    anchors.map(encode_copy).collect()
+    if !anchors.is_empty() {
+        return Ok(vec![
+            anchors
+                .into_iter()
+                .map(encode_copy)
+                .collect::<Result<_>>()?,
+        ]);
+    }
+    // The stored verdicts are other sites'. The vessel may have its own, of each rule's episode at its last event.
+    let activity = incident.activity.get(vessel_name);
+    let last_time = activity.and_then(|activity| activity.last_event_times.values().max());
+    let mut rules = BTreeSet::new();
+    anchors.extend(alerts.iter().rev().filter(|alert| {
+        last_time.is_none_or(|time| alert.window.start <= *time) && rules.insert(&alert.rule)
+    }));
+    (anchors
+        .into_iter()
+        .map(|alert| Ok(vec![encode_copy(alert)?])))
+    .collect()
 }

@@ -33,11 +33,29 @@ fn parse_annotation(shared: &SharedAnnotation) -> Option<Annotation> {
     (is_permitted && (0..MAX_TIME_MS).contains(&annotation.time.0)).then_some(annotation)
 }
 
+/// Whether the incident of `annotation` has the same action under the id of another of its alerts.
+fn has_other_copy(transaction: &Connection, annotation: &Annotation) -> Result<bool> {
+    let mut select = transaction.prepare_cached(
+        "SELECT document FROM annotations
+         WHERE incident = (SELECT incident FROM alerts WHERE id = ?1) AND alert_id != ?1 AND time_ms = ?2",
+    )?;
+    let parameters = (&annotation.alert_id, annotation.time.0);
+    let mut others = select.query_map(parameters, get_document::<Annotation>)?;
+    Ok(others.any(|other| {
+        other.is_ok_and(|other| {
+            (&other.user, &other.action) == (&annotation.user, &annotation.action)
+        })
+    }))
+}
+
 /// Stores `shared` on a node of its vessel.
 pub fn import_on_board(transaction: &Connection, shared: &SharedAnnotation) -> Result<()> {
     let Some(annotation) = parse_annotation(shared) else {
         return Ok(());
     };
+    if has_other_copy(transaction, &annotation)? {
+        return Ok(());
+    }
     let keys = [Some(shared.signer.public_key), shared.signer.issuer_key];
     let keys = Vec::from_iter(keys.into_iter().flatten());
     annotation_signers::insert_signer(transaction, compute_id(&shared.payload), &keys)?;

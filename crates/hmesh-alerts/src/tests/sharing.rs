@@ -167,3 +167,49 @@ fn a_node_suppresses_blocks_only_by_a_mute_in_its_own_site() {
         );
     }
 }
+
+#[derive(Default)]
+struct RecordingLogs(std::sync::Mutex<Vec<(Audience, Vec<u8>)>>);
+
+impl ResponseLogs for RecordingLogs {
+    fn get_sharing_context(&self) -> Option<SharingContext> {
+        None
+    }
+
+    fn list_annotations(&self) -> Vec<Arc<SharedAnnotation>> {
+        Vec::new()
+    }
+
+    fn share_annotation(&self, audience: Audience, _: i64, payload: Vec<u8>) -> bool {
+        self.0.lock().unwrap().push((audience, payload));
+        true
+    }
+}
+
+#[tokio::test]
+async fn a_note_reaches_a_vessel_that_is_in_the_incident_but_in_no_stored_verdict() {
+    let (_directory, server) = TestServer::start_console().await;
+    submit_alert(&server.store, 0, build_alert("ops", 1));
+    server.get_incident(1).await;
+    let console = issue_identity("office", Role::Console);
+    let note = build_shared(&console, "", json!({"action": "add_note", "text": "seen"}));
+    let payload = note.payload.clone();
+    let update = server.store.write(move |transaction| {
+        use crate::store::columns::{Document, get_document};
+        crate::store::annotation_updates::insert_annotation(transaction, &payload, false)?;
+        let mut incident: crate::incident::Incident =
+            transaction.query_row("SELECT document FROM incidents", [], get_document)?;
+        incident.sites.insert("vessel-02".to_owned());
+        transaction.execute("UPDATE incidents SET document = ?", [Document(incident)])
+    });
+    update.await.unwrap();
+    let (logs, mut context) = (RecordingLogs::default(), build_context(console));
+    context.vessel_names = vec!["vessel-02".to_owned()];
+    let mut progress = SharingProgress::default();
+    (progress
+        .share_annotations(&server.store, &logs, context)
+        .await)
+        .unwrap();
+    let audience = Audience::Vessel(SiteId::from_name("vessel-02"));
+    assert_eq!(*logs.0.lock().unwrap(), [(audience, note.payload.clone())]);
+}

@@ -86,6 +86,11 @@ impl Context {
         self.log_ends.remove(&(site, stream)).map(|end| end.log)
     }
 
+    /// Makes the next entry of its scope and stream continue the closed log that ends at `end`, if that is held.
+    pub fn reopen_log(&mut self, end: Position) {
+        self.log_ends.insert((end.log.site, end.log.stream), end);
+    }
+
     /// Appends one entry to the settlement log of `site`. `settled` must fit it.
     pub fn append_settlement(&mut self, site: SiteId, settled: Coverage, kind: SettlementKind) {
         let margin_ms = get_settlement_margin_ms(self.config.get_retention_ms());

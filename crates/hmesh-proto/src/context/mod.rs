@@ -194,6 +194,11 @@ impl Context {
         identity.expires_ms < self.unix_ms
     }
 
+    /// Returns the time of most peers' clocks.
+    pub fn get_fleet_time_ms(&self) -> i64 {
+        self.unix_ms.saturating_sub(self.clock_error_ms)
+    }
+
     /// Whether peers must refuse this process, because its certificate has expired or is revoked.
     pub fn is_excluded(&self) -> bool {
         self.is_expired(&self.identity) || self.logs.trust.is_revoked(&self.identity)

@@ -31,8 +31,8 @@ use hmesh_rules::PackHeader;
 use hmesh_verdict::list_rule_digests;
 
 pub use self::blocks::{
-    BlockList, BlockRecord, BlockSnapshot, BlockTable, Unblocks, canonicalize_block_field,
-    canonicalize_block_value, parse_network,
+    BlockList, BlockRecord, BlockSnapshot, BlockTable, ReportedRecords, Unblocks,
+    canonicalize_block_field, canonicalize_block_value, parse_network,
 };
 pub use self::export::{SignedPack, import_pack, import_revocations};
 use self::packs::{Packs, RulePacks, list_missed_packs, load_rule_packs};

@@ -24,6 +24,9 @@ pub struct ControlStatus {
     /// The lowest issue time that follows every block and unblock that the server has.
     #[serde(default)]
     pub min_block_issue_ms: Option<i64>,
+    /// Whether the server started with an empty disk, and has reached no peer that has the fleet's commands.
+    #[serde(default)]
+    pub is_awaiting_refill: bool,
     /// `None` from a release without renewals.
     #[serde(default)]
     pub retirements: Option<Retirements>,
@@ -70,6 +73,7 @@ impl Control {
             clock_error_ms: context.clock_error_ms,
             retirements: Some(self.list_retirements(context)),
             min_block_issue_ms,
+            is_awaiting_refill: context.directory.awaits_shore_blocks,
             confirmed_ms: (self.find_confirmed_ms(context))
                 .filter(|_| !is_cut_off || context.logs.history.confirmed_ms.is_some()),
         }

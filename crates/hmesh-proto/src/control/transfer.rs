@@ -10,6 +10,7 @@ use hmesh_api::{ConnectionId, MAX_MESSAGE_BYTES};
 
 use super::bundle::{Bundle, BundleContents};
 use super::record::export_record;
+use super::responses::handle_blocks_awaited;
 use super::{Records, is_replicated, store_piece};
 use crate::context::Context;
 use crate::link::{LinkKind, Urgency, is_dialled};
@@ -95,6 +96,9 @@ impl Transfers {
             ControlMessage::Busy => self.abandon_request(context, connection),
             ControlMessage::Fragment { id, offset, bytes } => {
                 self.handle_fragment(context, records, connection, id, offset, &bytes);
+            }
+            ControlMessage::BlocksAwaited(sites) => {
+                handle_blocks_awaited(context, connection, sites)
             }
             ControlMessage::PublicationTimes(..) | ControlMessage::SiteClocks(_) => {}
         }
@@ -237,6 +241,7 @@ impl Transfers {
             self.standby_hashes.insert(connection, peer_hash);
         } else if !has_progress {
             let link = context.links.get_mut(connection)?;
+            link.has_sent_all_records = true;
             (link.control_hash).take_if(|hash| Some(*hash) == peer_hash);
         }
         context.request_reconciliation();

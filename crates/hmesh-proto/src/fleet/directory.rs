@@ -140,8 +140,10 @@ pub struct Directory {
     pub stored_hash: u64,
     /// Whether this console started with verdicts, or has since caught up with the sites in reach.
     pub is_console_ready: bool,
-    /// Whether this vessel's node started with an empty disk, and may still lack blocks of the shore.
+    /// Whether this process started with an empty disk, and may still lack blocks of the shore.
     pub awaits_shore_blocks: bool,
+    /// The shore sites in which most nodes have been seen to wait for them too.
+    pub empty_shore_sites: BTreeSet<SiteId>,
     /// The last addresses of each configured host name.
     pub resolved: BTreeMap<String, Vec<SocketAddr>>,
     /// The names whose last lookup failed.

@@ -127,6 +127,9 @@ pub fn send_initial_messages(context: &mut Context, connection: ConnectionId) {
             .links
             .send(connection, Message::Dialled { address, is_seed });
     }
+    if context.directory.awaits_shore_blocks {
+        crate::control::responses::send_refill_state(context, connection);
+    }
     let (control, sites) = compute_hashes(context);
     context
         .links

@@ -744,7 +744,8 @@ impl<'a> Generator<'a> {
                 held: self.generate_coverage(),
                 resume: Some((id, offset)),
             },
-            1 => ControlMessage::Cancel,
+            1 if self.generate_value() => ControlMessage::Cancel,
+            1 => ControlMessage::BlocksAwaited(Some([self.generate_site()].into())),
             2 if self.generate_value() => ControlMessage::Busy,
             2 => ControlMessage::SiteClocks([(self.generate_site(), self.generate_time())].into()),
             3 => ControlMessage::PublicationTimes(

@@ -190,9 +190,17 @@ impl Storage for MemoryStorage {
 
     fn get_status(&self) -> StorageStatus {
         let content = self.lock_content();
-        let evidence = content
-            .chunks
-            .values()
+        // A log of another stream has a chunk for each entry, so it is skipped as a whole.
+        let evidence =
+            std::iter::successors(content.chunks.first_key_value(), |((log, index), _)| {
+                let index = if log.stream.is_evidence() {
+                    index + 1
+                } else {
+                    u64::MAX
+                };
+                content.chunks.range((*log, index)..).next()
+            })
+            .map(|(_, record)| record)
             .filter(|record| record.log.stream.is_evidence());
         let entry_count: u64 = evidence.clone().map(|record| record.entries.count()).sum();
         let own_node = content.floors.as_ref().map(|floors| floors.own_node);

@@ -124,6 +124,10 @@ pub struct Link {
     pub flows: [Flow; 2],
     /// The peer's last `StateHashes::control`, until a transfer is requested.
     pub control_hash: Option<u64>,
+    /// Whether a transfer has ended because the peer had no further control record.
+    pub has_sent_all_records: bool,
+    /// Whether the peer's last `BlocksAwaited` was `Some`.
+    pub is_peer_awaiting_blocks: bool,
     /// The peer's last `StateHashes::sites`.
     pub sites_hash: u64,
     /// The sites whose certificates have been sent, so that repeated requests cost nothing.
@@ -191,6 +195,8 @@ impl Link {
             pinged_ms: None,
             flows: Default::default(),
             control_hash: None,
+            has_sent_all_records: false,
+            is_peer_awaiting_blocks: false,
             sites_hash: 0,
             sent_sites: Vec::new(),
             summary_cursor: 0,

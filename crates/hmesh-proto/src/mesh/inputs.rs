@@ -299,6 +299,11 @@ impl Mesh {
         (self.announcements).send_announcement(&mut self.context, &self.replicator, payload);
     }
 
+    /// Lets this process tell which automatic blocks are suppressed, so that those count toward no limit.
+    pub fn set_suppression_parser(&mut self, parse_suppressions: crate::SuppressionParser) {
+        self.verdict_copier.parse_suppressions = Some(parse_suppressions);
+    }
+
     /// Like [`Self::submit_control`], for a block or an unblock that this console signs.
     pub fn submit_own_command(
         &mut self,
@@ -310,8 +315,13 @@ impl Mesh {
             return Err(ControlError::InvalidBlock(reason.to_owned()));
         }
         self.advance_clock(now);
-        let issued_at_ms = (self.find_min_block_issue_ms().unwrap_or(i64::MIN))
-            .max(now.unix_ms - self.context.clock_error_ms);
+        let min_issue_ms = match &command {
+            crate::ControlCommand::Block { list, .. } | crate::ControlCommand::Unblock(list) => {
+                (self.read_blocks()).and_then(|snapshot| snapshot.find_min_issue_ms(list))
+            }
+            _ => None,
+        };
+        let issued_at_ms = (min_issue_ms.unwrap_or(i64::MIN)).max(self.context.get_fleet_time_ms());
         let record = crate::sign_control(&self.context.credentials, issued_at_ms, command);
         self.submit_control(now, &record)
     }

@@ -241,13 +241,13 @@ impl Mesh {
 
     fn recover_state(&mut self, reported: &Coverage) {
         load_directory(&mut self.context);
+        self.responses.load_refill_state(&mut self.context);
         self.control.load_control(&mut self.context);
         self.route_signals();
         self.responses.reload_logs(&self.context);
         self.report_stored(reported);
         if is_vessel_node(&self.context.identity) {
             self.shore_contact.load_report(&mut self.context);
-            self.responses.load_refill_state(&mut self.context);
         }
         if self.context.identity.role == Role::Node {
             self.context.membership.ping_contacts();
@@ -428,6 +428,8 @@ impl Mesh {
                 .run_slice(&mut self.context, &mut self.replicas, &mut self.ring);
         let (finder, mut parts) = self.split_copy_finder();
         self.has_unfinished_work |= finder.run_slice(&mut parts);
+        self.has_unfinished_work |=
+            (self.verdict_copier).run_slice(&mut self.context, &mut self.responses);
         self.route_signals();
         self.has_unfinished_work |= self.replicas.run_partial_work(&mut self.context);
         self.has_unfinished_work |= self.responses.run_slice(&mut self.context);
@@ -585,16 +587,9 @@ impl Mesh {
         if self.control.has_newest_pack() {
             self.responses
                 .reconcile_responses(context, &self.replicator);
-            let has_met_mirror = self.shore_contact.has_met_mirror();
-            self.responses.reconcile_refill(
-                context,
-                &mut self.replicator,
-                has_met_mirror,
-                |context| self.control.find_min_block_issue_ms(context).is_some(),
-            );
+            (self.responses).reconcile_refill(context, &mut self.replicator);
         }
-        self.verdict_copier
-            .reconcile_copies(context, &mut self.responses);
+        (self.verdict_copier).reconcile_copies(context, &mut self.control, &mut self.responses);
         self.route_signals();
     }
 
@@ -668,7 +663,7 @@ impl Mesh {
                 problems.extend(self.control.list_pending_renewals(&self.context, is_root));
                 let mut block_ids = self.control.list_block_ids(&self.context);
                 block_ids.extend(self.control.list_renewal_ids(&self.context));
-                block_ids.extend(self.responses.list_newest_ids());
+                block_ids.extend(self.responses.list_newest_ids(&self.context));
                 block_ids.sort_unstable();
                 (self.health).send_reports(&mut self.context, &self.replicator, problems, block_ids)
             }

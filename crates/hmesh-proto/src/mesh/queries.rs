@@ -68,7 +68,7 @@ impl Mesh {
     }
 
     /// Whether [`Self::read_blocks`] has the automatic blocks of the peers that this process reaches.
-    /// A vessel's node that started with an empty disk also needs all blocks of the shore.
+    /// One that started with an empty disk also needs all blocks of the shore.
     pub fn has_automatic_blocks(&self) -> bool {
         self.responses.has_blocks(&self.context) && !self.context.directory.awaits_shore_blocks
     }

@@ -113,3 +113,44 @@ fn an_ended_block_is_deleted_and_an_unblock_is_kept() {
     assert_eq!(count_records(&mut fleet), [2, 2]);
     assert_eq!(list_blocked(&mut fleet, 1), ["198.51.100.2"]);
 }
+
+#[test]
+fn a_command_that_a_fast_clock_dated_delays_the_dates_of_its_own_values_only() {
+    let mut fleet = Fleet::start(&[("port", 1)]);
+    let ahead_ms = fleet.now.unix_ms + 50_000;
+    let block = sign_control(
+        &OPERATOR,
+        ahead_ms,
+        build_block(&fleet, "203.0.113.9", DAY_MS),
+    );
+    submit_record(&mut fleet, 0, &block).unwrap();
+    fleet.run_for(TIMELY_MS);
+    let (console, command) = (
+        fleet.console,
+        ControlCommand::Unblock(build_list("203.0.113.10")),
+    );
+    (fleet.apply_input(console, |mesh, now| mesh.submit_own_command(now, command))).unwrap();
+    fleet.run_for(1000);
+    (fleet.submit_command(0, build_block(&fleet, "203.0.113.10", DAY_MS))).unwrap();
+    assert_eq!(list_blocked(&mut fleet, 0), ["203.0.113.10", "203.0.113.9"]);
+}
+
+#[test]
+fn of_many_expired_lists_only_the_last_stay_in_memory_and_none_enters_the_table() {
+    let mut fleet = Fleet::start(&[("port", 1)]);
+    let values = Vec::from_iter((0..10_000).map(|index| format!("{index:0250}")));
+    for _ in 0..5 {
+        let command = ControlCommand::Block {
+            list: BlockList::new("user.name", values.iter().map(String::as_str)).unwrap(),
+            expires_at_ms: fleet.now.unix_ms + 500,
+            site_names: Vec::new(),
+        };
+        fleet.submit_command(0, command).unwrap();
+        fleet.run_for(1000);
+    }
+    let snapshot = fleet.get_mesh(0).read_blocks().unwrap();
+    assert_eq!(
+        (snapshot.records.len(), snapshot.ended_records.len()),
+        (0, 2)
+    );
+}

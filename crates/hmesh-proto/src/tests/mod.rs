@@ -10,6 +10,8 @@ mod backlog_wait;
 mod backlogs;
 mod backpressure;
 mod batches;
+mod block_limits;
+mod block_model;
 mod blocks;
 mod control;
 mod control_transfer;

@@ -12,8 +12,8 @@ use crate::log::{MAX_RESPONSE_ENTRIES, RESPONSE_SCOPE, Refusal};
 use crate::{Audience, BlockList, BlockTable};
 
 const FAILURE: &str = "{title: failure, name: failure, detection: {selection: {event.action: failure}, condition: selection}}";
-const RESPOND: &str = "respond: {block: source.ip, duration: 4h},";
-const ATTACKER: &str = "203.0.113.9";
+pub(super) const RESPOND: &str = "respond: {block: source.ip, duration: 4h},";
+pub(super) const ATTACKER: &str = "203.0.113.9";
 const SITES: [(&str, usize); 4] = [
     ("port-a", 2),
     ("vessel-a", 5),
@@ -23,37 +23,46 @@ const SITES: [(&str, usize); 4] = [
 const VESSEL: [HostIndex; 2] = [2, 3];
 const OTHER_VESSEL: HostIndex = 7;
 
-fn format_rule(name: &str, key: &str, listed: &str, threshold: u32) -> String {
+pub(super) fn format_rule(name: &str, key: &str, listed: &str, threshold: u32) -> String {
     format!(
         "{{title: {name}, name: {name}, level: high, {key} correlation: {{type: event_count, rules: [{listed}], \
          group-by: [source.ip], timespan: 1h, condition: {{gte: {threshold}}}}}}}"
     )
 }
 
-fn publish_rules(fleet: &mut Fleet, rules: &[String]) {
+pub(super) fn publish_rules(fleet: &mut Fleet, rules: &[String]) {
+    publish_rules_at(fleet, fleet.console, rules);
+}
+
+pub(super) fn publish_rules_at(fleet: &mut Fleet, server: HostIndex, rules: &[String]) {
     let text = [FAILURE, &rules.join("\n---\n")].join("\n---\n");
     let sources = vec![RuleSource {
         path: "rules.yml".to_owned(),
         text,
     }];
-    fleet
-        .submit_command(fleet.console, ControlCommand::PublishRules(sources))
-        .unwrap();
+    let now_ms = fleet.now.unix_ms + fleet.hosts[server].clock_offset_ms;
+    let record = sign_control(&OPERATOR, now_ms, ControlCommand::PublishRules(sources));
+    (fleet.apply_input(server, |mesh, now| mesh.submit_control(now, &record))).unwrap();
     fleet.run_for(TIMELY_MS);
 }
 
-fn start_fleet() -> Fleet {
+pub(super) fn start_fleet() -> Fleet {
     let mut fleet = Fleet::start_with_leaves(&SITES);
     publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 2)]);
     fleet
 }
 
 /// Fails one login from `address` at each of `hosts`.
-fn submit_failures(fleet: &mut Fleet, hosts: &[HostIndex], address: &str) {
+pub(super) fn submit_failures(fleet: &mut Fleet, hosts: &[HostIndex], address: &str) {
     submit_dated_failures(fleet, hosts, address, fleet.now.unix_ms);
 }
 
-fn submit_dated_failures(fleet: &mut Fleet, hosts: &[HostIndex], address: &str, newest_ms: i64) {
+pub(super) fn submit_dated_failures(
+    fleet: &mut Fleet,
+    hosts: &[HostIndex],
+    address: &str,
+    newest_ms: i64,
+) {
     for (index, &host) in hosts.iter().enumerate() {
         let time_ms = newest_ms - index as i64;
         let line = format!(
@@ -72,7 +81,7 @@ fn submit_dated_failures(fleet: &mut Fleet, hosts: &[HostIndex], address: &str, 
     }
 }
 
-fn list_blocked(fleet: &mut Fleet, host: HostIndex) -> Vec<String> {
+pub(super) fn list_blocked(fleet: &mut Fleet, host: HostIndex) -> Vec<String> {
     let now_ms = fleet.now.unix_ms + fleet.hosts[host].clock_offset_ms;
     assert!(fleet.get_mesh(host).has_automatic_blocks(), "host {host}");
     let table = BlockTable::new(fleet.get_mesh(host).read_blocks().unwrap(), |_| false);
@@ -83,13 +92,13 @@ fn list_blocked(fleet: &mut Fleet, host: HostIndex) -> Vec<String> {
 }
 
 #[track_caller]
-fn assert_blocked_everywhere(fleet: &mut Fleet, expected: &[&str]) {
+pub(super) fn assert_blocked_everywhere(fleet: &mut Fleet, expected: &[&str]) {
     for host in 0..=fleet.console {
         assert_eq!(list_blocked(fleet, host), expected, "host {host}");
     }
 }
 
-fn count_entries(fleet: &mut Fleet, host: HostIndex) -> u64 {
+pub(super) fn count_entries(fleet: &mut Fleet, host: HostIndex) -> u64 {
     let logs = &fleet.get_mesh(host).context.logs;
     logs.select_held(RESPONSE_SCOPE, |_| true).count_entries()
 }
@@ -186,10 +195,6 @@ fn events_that_are_dated_ahead_block_at_once_and_an_unblock_ends_that() {
 #[test]
 fn a_block_follows_the_pack_the_fleet_s_addresses_and_a_revocation() {
     let mut fleet = Fleet::start_with_leaves(&SITES);
-    // In a fleet without blocks, a new vessel serves its empty list only after 10 s of uplink.
-    fleet.run_until(20_000, |fleet| {
-        (0..=fleet.console).all(|host| fleet.get_mesh(host).has_automatic_blocks())
-    });
     publish_rules(&mut fleet, &[format_rule("guess", "", "failure", 2)]);
     let seed_address = get_address(0).ip().to_string();
     for address in [ATTACKER, &seed_address] {
@@ -449,7 +454,6 @@ fn a_wiped_vessel_serves_no_list_until_it_has_all_manual_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "N220")]
 fn an_unblock_ends_a_later_verdict_of_an_episode_that_is_dated_ahead() {
     let mut fleet = start_fleet();
     let time_ms = fleet.now.unix_ms + 5 * HOUR_MS;
@@ -471,6 +475,187 @@ fn an_unblock_ends_a_later_verdict_of_an_episode_that_is_dated_ahead() {
     append_copy(&mut fleet, 0, second_verdict);
     assert!(
         list_blocked(&mut fleet, 0).is_empty(),
-        "N220: the block has returned"
+        "the block has returned"
     );
+}
+
+#[test]
+fn shore_nodes_with_empty_disks_serve_no_list_until_they_reach_a_complete_peer() {
+    for (wiped, has_response) in [(0..2, false), (0..4, false), (0..4, true)] {
+        let mut fleet = Fleet::start(&[("port-a", 4), ("port-b", 2)]);
+        assert_blocked_everywhere(&mut fleet, &[]);
+        if has_response {
+            publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 2)]);
+            submit_failures(&mut fleet, &[4, 5], ATTACKER);
+        } else {
+            let block = ControlCommand::Block {
+                list: BlockList::new("source.ip", [ATTACKER]).unwrap(),
+                expires_at_ms: fleet.now.unix_ms + DAY_MS,
+                site_names: Vec::new(),
+            };
+            fleet.submit_command(0, block).unwrap();
+        }
+        fleet.run_for(TIMELY_MS);
+        fleet.network.isolated = wiped.clone().collect();
+        wiped.clone().for_each(|host| fleet.stop_host(host));
+        for host in wiped.clone() {
+            fleet.hosts[host].storage = Default::default();
+            fleet.restart_host(host);
+        }
+        fleet.run_for(REPAIR_MS);
+        for host in wiped.clone() {
+            assert!(!fleet.get_mesh(host).has_automatic_blocks(), "host {host}");
+        }
+        fleet.network.isolated.clear();
+        fleet.run_until(REPAIR_MS, |fleet| {
+            let mut serving = Vec::from_iter(wiped.clone());
+            serving.retain(|host| fleet.get_mesh(*host).has_automatic_blocks());
+            for &host in &serving {
+                assert_eq!(list_blocked(fleet, host), [ATTACKER], "host {host}");
+            }
+            serving.len() == wiped.len()
+        });
+    }
+}
+
+#[test]
+fn a_new_fleet_serves_its_list_once_every_shore_site_has_turned_out_empty() {
+    let mut fleet = Fleet::create(&[("port-a", 2), ("port-b", 2), ("vessel", 2)]);
+    fleet.network.isolated = [2, 3].into();
+    fleet.start_hosts();
+    fleet.run_for(REPAIR_MS);
+    assert!((0..=fleet.console).all(|host| !fleet.get_mesh(host).has_automatic_blocks()));
+    fleet.network.isolated.clear();
+    fleet.run_until(REPAIR_MS, |fleet| {
+        (0..=fleet.console).all(|host| fleet.get_mesh(host).has_automatic_blocks())
+    });
+}
+
+#[test]
+fn a_proof_with_a_chunk_for_each_of_100_events_blocks() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 100)]);
+    for index in 0..100 {
+        let host = index % 2;
+        submit_failures(&mut fleet, &[host], ATTACKER);
+        fleet.log_unthinned_events(host, (&build_key(SMALL_RULE, "other"), None), 0..64);
+        fleet.run_for(10);
+    }
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &[ATTACKER]);
+}
+
+#[test]
+fn a_second_verdict_of_an_episode_is_not_copied() {
+    let mut fleet = start_fleet();
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    fleet.run_for(TIMELY_MS);
+    let mut body = Verdict::decode(&find_verdict(&fleet, "guess"))
+        .unwrap()
+        .body;
+    body.detected_ms += 1;
+    let (verdict, site) = (
+        body.sign(&fleet.get_credentials(0)),
+        fleet.get_identity(0).site,
+    );
+    fleet.apply_input(0, |mesh, _| {
+        (mesh.context).append_entries(site, Stream::Verdict, [verdict]);
+        mesh.route_signals();
+    });
+    fleet.run_for(30_000);
+    assert_eq!(count_entries(&mut fleet, OTHER_VESSEL), 1);
+}
+
+#[test]
+fn a_suppression_outlasts_the_blocks_of_a_longer_duration_and_a_vessel_applies_its_own() {
+    let mut fleet = start_fleet();
+    submit_failures(&mut fleet, &VESSEL, ATTACKER);
+    let vessel = Audience::Vessel(fleet.get_identity(VESSEL[0]).site);
+    for (audience, lifetime_ms) in [(Audience::Fleet, 4 * HOUR_MS), (vessel, 9 * DAY_MS)] {
+        fleet.apply_input(fleet.console, |mesh, now| {
+            mesh.share_annotation(now, audience, now.unix_ms + lifetime_ms, vec![0])
+        });
+    }
+    let respond = RESPOND.replace("4h", "30d");
+    publish_rules(&mut fleet, &[format_rule("guess", &respond, "failure", 2)]);
+    (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = 3 * DAY_MS);
+    fleet.run_for(130_000);
+    let counts = [0, OTHER_VESSEL, VESSEL[0]].map(|host| {
+        fleet
+            .get_mesh(host)
+            .read_blocks()
+            .unwrap()
+            .annotations
+            .len()
+    });
+    assert_eq!(counts, [1, 1, 2]);
+}
+
+#[test]
+fn a_site_s_report_shows_exactly_which_automatic_blocks_it_has() {
+    let mut fleet = start_fleet();
+    for index in 0..40 {
+        submit_failures(&mut fleet, &[0, 1], &format!("198.18.0.{index}"));
+    }
+    fleet.run_for(30_000);
+    fleet.network.isolated = [OTHER_VESSEL].into();
+    let time_ms = fleet.now.unix_ms - 600_000;
+    submit_dated_failures(&mut fleet, &[0, 1], ATTACKER, time_ms);
+    fleet.run_for(30_000);
+    let mesh = fleet.get_mesh(fleet.console);
+    let table = BlockTable::new(mesh.read_blocks().unwrap(), |_| false);
+    let log_ends = table.index_log_ends();
+    for report in mesh.get_fleet() {
+        let ids = crate::ReportedRecords::new(&report.health.block_ids, &log_ends);
+        let lacking = table
+            .records
+            .iter()
+            .filter(|record| !ids.has_record(record));
+        let expected = Vec::from_iter((report.site == "vessel-b").then_some(ATTACKER));
+        assert_eq!(
+            Vec::from_iter(lacking.map(|record| &record.list.values[0])),
+            expected
+        );
+    }
+}
+
+#[test]
+fn retuning_a_rule_keeps_the_blocks_whose_proofs_meet_it_under_their_alerts_ids() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let mut alert_ids = std::collections::BTreeSet::new();
+    for (weight, timespan, is_blocked) in [
+        (60, "1h", true),
+        (55, "1h", true),
+        (55, "7m", true),
+        (40, "1h", false),
+    ] {
+        let section = format!("risk_score, weights: {{failure: {weight}}}, half-life: 1h");
+        let rule = format_rule("guess", RESPOND, "failure", 100);
+        publish_rules(
+            &mut fleet,
+            &[rule
+                .replace("1h", timespan)
+                .replace("event_count", &section)],
+        );
+        if weight == 60 {
+            submit_failures(&mut fleet, &[0, 1], ATTACKER);
+            fleet.run_for(TIMELY_MS);
+        }
+        assert_blocked_everywhere(&mut fleet, &Vec::from_iter(is_blocked.then_some(ATTACKER)));
+        let snapshot = fleet.get_mesh(0).read_blocks().unwrap();
+        let ids = snapshot
+            .records
+            .iter()
+            .map(|record| record.alert.as_ref().unwrap().id.clone());
+        let ids = std::collections::BTreeSet::from_iter(ids);
+        assert!(!is_blocked || ids.is_superset(&alert_ids));
+        assert_eq!(
+            snapshot
+                .lifted_addresses
+                .iter()
+                .any(|value| &**value == ATTACKER),
+            !is_blocked
+        );
+        alert_ids.extend(ids);
+    }
 }

@@ -302,6 +302,9 @@ pub enum ControlMessage {
     PublicationTimes(Priority, PublicationTimes),
     /// For each site, a time that one of its clocks has reached. Release 0.3.0 and earlier ones skip it.
     SiteClocks(BTreeMap<SiteId, i64>),
+    /// `Some` while the sender, which started with an empty disk, may lack blocks: the shore sites that have
+    /// turned out to be empty too. A sender that does not wait sends none, like releases before 0.3.4.
+    BlocksAwaited(Option<std::collections::BTreeSet<SiteId>>),
 }
 
 /// When the sender's rule packs were published, by its clock.

@@ -96,7 +96,7 @@ impl ChangeReport {
             response if response == old_response => {}
             Some(response) => self.changes.push(format!(
                 "`{name}` blocks its `{}` for {} s, also that of recent alerts",
-                response.blocked_field,
+                response.listed_field,
                 response.duration_ms as f64 / 1000.0
             )),
             None => (self.changes).push(format!("`{name}` stops blocking, and its blocks end")),

@@ -2,7 +2,9 @@
 
 use hmesh_rules::{Condition, Correlation, CorrelationKind, CorrelationV1, MAX_NESTING_DEPTH};
 
-use crate::{assert_refused, compile_text, format_rule};
+use hmesh_rules::RulePack;
+
+use crate::{assert_refused, build_source, compile_text, format_rule};
 
 /// Returns the detection rules `a` and `b`, and a correlation `outer` whose section is on line 8.
 fn format_pack(section: &str) -> String {
@@ -393,4 +395,77 @@ fn respond_blocks_a_field_of_an_alerting_rule_without_evidence_of() {
     }
     let builtin = hmesh_rules::RulePack::compile(&hmesh_rules::get_default_sources()).unwrap();
     assert!(builtin.get_responses().is_empty());
+}
+
+#[test]
+fn a_block_is_listed_under_the_event_s_field_and_a_response_that_cannot_work_is_refused() {
+    let compile = |field: &str, section: &str| {
+        compile_text(&format!(
+            "name: logon\nlogsource: {{product: windows, service: security}}\ndetection: {{s: {{EventID: 4625}}, condition: s}}\n---\n\
+             {}name: count\nrespond: {{block: '{field}', duration: 4h}}\n\
+             correlation: {{type: event_count, group-by: ['{field}'], timespan: 1h, condition: {{gte: 2}}, {section}}}",
+            format_rule("login", "{a: b}")
+        ))
+    };
+    for (field, section, expected) in [
+        ("IpAddress", "rules: logon", Ok("source.ip")),
+        (
+            "address",
+            "rules: [logon, login], aliases: {address: {logon: IpAddress, login: source.ip}}",
+            Ok("source.ip"),
+        ),
+        (
+            "address",
+            "rules: [logon, login], aliases: {address: {logon: IpAddress, login: destination.ip}}",
+            Err("destination.ip and source.ip"),
+        ),
+        ("cs(Host)", "rules: login", Err("is not a name")),
+    ] {
+        match (compile(field, section), expected) {
+            (Ok(pack), Ok(name)) => assert_eq!(pack.get_responses()["count"].listed_field, name),
+            (Err(error), Err(text)) => assert!(error.to_string().contains(text), "{error}"),
+            (result, _) => panic!("{field}, {section}: {:?}", result.err()),
+        }
+    }
+}
+
+#[test]
+fn a_line_of_never_block_that_cannot_work_is_refused_unless_it_is_published() {
+    let build_sources = |line: &str| {
+        let text = format!("# exemptions\n{line}\n");
+        let rule = build_source("test.yml", &format_rule("login", "{a: b}"));
+        [build_source("lists/never_block.txt", &text), rule]
+    };
+    for line in [
+        "192.0.2.10-192.0.2.20",
+        "192.0.2.31 192.0.2.32",
+        "192.0.2.41, 192.0.2.42",
+        "198.51.100.*",
+        "198.51.100.x",
+        "198.18.0.0/255.255.0.0",
+        "192.0.2.51#dns",
+        "192.0.2.51 gateway.example",
+        "192.0.2.0/33",
+        "192.0.2.256",
+        "192.0.2.1:53",
+        "[2001:db8::1]",
+        "2001:db8:::1",
+        "*.example.com",
+        "root # the administrator",
+    ] {
+        let error = RulePack::compile(&build_sources(line)).err().expect(line);
+        assert!(error.to_string().contains("never_block.txt:2"), "{error}");
+        assert!(RulePack::compile_published(&build_sources(line)).is_ok());
+    }
+    for line in [
+        "192.0.2.1 # DNS",
+        "2001:DB8::/32",
+        "::ffff:192.0.2.1",
+        "CORP\\Kim Berg",
+        "kim@example.com",
+        "1.2.0.192.in-addr.arpa",
+        "192.0.2.1-static.example.com",
+    ] {
+        assert!(RulePack::compile(&build_sources(line)).is_ok(), "{line}");
+    }
 }

@@ -49,6 +49,7 @@ pub fn check_target(request: &Request) -> Result<(), ApiError> {
 fn classify_request(request: &Request) -> Option<&'static str> {
     match request.uri().path() {
         path if path.starts_with("/v1/entity") || path == "/v1/observations" => Some("lookup"),
+        super::blocks::CONFLICTS_PATH => None,
         _ if !request.method().is_safe() => Some("change"),
         path if path.ends_with("/lines") => Some("line_fetch"),
         path if path.ends_with("/proof") => Some("export"),

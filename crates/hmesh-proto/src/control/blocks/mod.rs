@@ -1,12 +1,13 @@
 //! Blocks: control records that tell firewalls which values to refuse, until an absolute time.
 //!
-//! Issue times order a block and an unblock of one value. A new record is issued after every one that
-//! its server holds, so a wrong clock cannot reverse two commands that one server has seen. A record is
+//! Issue times order a block and an unblock of one value. A new record is issued after every one of
+//! its values that its server holds, so a wrong clock cannot reverse two commands that one server has seen. A record is
 //! deleted once it can no longer matter. Its values stay on the disk until a client asks for blocks.
 
 mod table;
 mod value;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -16,14 +17,14 @@ use hmesh_identity::Role;
 use hmesh_verdict::alert::{Alert, Timestamp};
 use serde::{Deserialize, Serialize};
 
-pub use self::table::{BlockSnapshot, BlockTable, Unblocks};
-use self::value::Exemptions;
+pub use self::table::{BlockSnapshot, BlockTable, ReportedRecords, Unblocks};
+pub(super) use self::value::Exemptions;
 pub use self::value::{canonicalize_block_field, canonicalize_block_value, parse_network};
 use super::revocation::iter_valid_records;
 use super::{Control, ControlCommand, ControlEntry, ControlError, read_entry};
 use crate::context::{Context, MAX_CLOCK_SKEW_MS};
 use crate::encoding::compute_hash;
-use crate::log::LogId;
+use crate::log::{LogId, MAX_CONTROL_BYTES, Position};
 use crate::timing::DAY_MS;
 
 /// An unblock is kept this long, so it outlasts every block that it ends.
@@ -64,7 +65,7 @@ impl BlockList {
 }
 
 /// A held block or unblock, or an automatic block.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct BlockRecord {
     /// What [`hmesh_api::Health::block_ids`] lists.
     pub id: u32,
@@ -80,6 +81,8 @@ pub struct BlockRecord {
     pub site_names: Vec<String>,
     /// For an automatic block, the id, rule, entity and times of its alert.
     pub alert: Option<Box<Alert>>,
+    /// For an automatic block, the entries of the response logs that have a verdict of its episode.
+    pub copies: Vec<Position>,
 }
 
 impl BlockRecord {
@@ -96,6 +99,11 @@ impl BlockRecord {
 
 fn compute_block_id(log: LogId) -> u32 {
     compute_hash(&log) as u32
+}
+
+/// Returns what [`hmesh_api::Health::block_ids`] lists for a site that has `entry_count` entries of a response log.
+pub(super) fn compute_log_end_id(log: LogId, entry_count: u64) -> u32 {
+    compute_hash(&(log, entry_count)) as u32
 }
 
 /// Returns the time after which a block, an unblock or a renewal has no effect.
@@ -162,6 +170,14 @@ impl Control {
             .map(|(log, _)| log)
     }
 
+    /// Iterates over the valid unblocks, and the valid blocks that have not expired.
+    fn iter_current_logs<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = LogId> + 'a {
+        self.iter_block_logs(context).filter(|log| {
+            let record = &self.records[log];
+            find_end_ms(&record.command, record.issued_at_ms) > Some(context.get_fleet_time_ms())
+        })
+    }
+
     /// Returns the lowest issue time that follows every held block and unblock.
     pub fn find_min_block_issue_ms(&self, context: &Context) -> Option<i64> {
         (self.iter_block_logs(context))
@@ -184,9 +200,12 @@ impl Control {
                 site_names,
             } => {
                 check_block(context, list, *expires_at_ms, site_names).or_else(refuse)?;
-                if self.iter_block_logs(context).count() >= MAX_BLOCK_RECORDS {
+                let blocks = (self.iter_current_logs(context)).filter(|log| {
+                    matches!(self.records[log].command, ControlCommand::Block { .. })
+                });
+                if blocks.count() >= MAX_BLOCK_RECORDS {
                     return refuse(format!(
-                        "the fleet has {MAX_BLOCK_RECORDS} commands about blocks, which is the limit; one command can name many values"
+                        "the fleet has {MAX_BLOCK_RECORDS} block commands that have not expired, which is the limit; one command can name many values"
                     ));
                 }
                 list
@@ -208,7 +227,7 @@ impl Control {
         }
         let now_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
         if entry.issued_at_ms.abs_diff(now_ms) > MAX_CLOCK_SKEW_MS as u64
-            && Some(entry.issued_at_ms) != min_issue_ms
+            && !(now_ms..=min_issue_ms.unwrap_or(now_ms)).contains(&entry.issued_at_ms)
         {
             return refuse(format!(
                 "it is dated {}, but the server's time is {}; check both clocks",
@@ -219,52 +238,90 @@ impl Control {
         Ok(())
     }
 
-    /// Returns the [`BlockRecord::id`] of each valid record.
+    /// Returns the [`BlockRecord::id`] of each valid record that has not expired.
     pub fn list_block_ids(&self, context: &Context) -> Vec<u32> {
-        self.iter_block_logs(context)
+        self.iter_current_logs(context)
             .map(compute_block_id)
             .collect()
     }
 
-    /// Returns the valid records, or `None` if one cannot be read.
-    pub fn read_blocks(&mut self, context: &mut Context) -> Option<BlockSnapshot> {
-        let logs = Vec::from_iter(self.iter_block_logs(context));
-        let mut records = Vec::with_capacity(logs.len());
-        for &log in &logs {
-            let held = self.records.get_mut(&log)?;
-            if held.block.is_none() {
-                let command = read_entry(context, log)?.command;
-                let end_ms = find_end_ms(&command, held.issued_at_ms);
-                let (list, expires_at_ms, site_names) = match command {
-                    ControlCommand::Block {
-                        list, site_names, ..
-                    } => (list, end_ms, site_names),
-                    ControlCommand::Unblock(list) => (list, None, Vec::new()),
-                    _ => return None,
-                };
-                held.block = Some(Arc::new(BlockRecord {
-                    id: compute_block_id(log),
-                    created_by: match held.signer.role {
-                        Role::Console => format!("{} at {}", list.user, held.signer.name),
-                        _ => held.signer.name.clone(),
-                    },
-                    list,
-                    issued_at_ms: held.issued_at_ms,
-                    expires_at_ms,
-                    site_names,
-                    alert: None,
-                }));
-            }
-            records.extend(held.block.clone());
+    /// Selects the expired and voided blocks that a firewall may still have: the small ones, and of the
+    /// large ones those that end last, up to the size of one command.
+    fn select_ended_logs(&self, current_logs: &BTreeSet<LogId>, now_ms: i64) -> Vec<LogId> {
+        let mut ended =
+            Vec::from_iter(
+                self.records
+                    .iter()
+                    .filter_map(|(log, record)| match record.command {
+                        ControlCommand::Block { expires_at_ms, .. }
+                            if !current_logs.contains(log) =>
+                        {
+                            Some((Reverse(expires_at_ms.min(now_ms)), *log, record))
+                        }
+                        _ => None,
+                    }),
+            );
+        ended.sort_unstable_by_key(|(end_ms, log, _)| (*end_ms, *log));
+        let mut byte_count = 0;
+        ended.retain(|(.., record)| {
+            byte_count += usize::from(record.is_large()) * record.byte_count;
+            !record.is_large() || byte_count <= MAX_CONTROL_BYTES
+        });
+        ended.into_iter().map(|(_, log, _)| log).collect()
+    }
+
+    /// Returns the record in `log` with its values, which stay in memory.
+    fn load_block(&mut self, context: &mut Context, log: LogId) -> Option<Arc<BlockRecord>> {
+        let held = self.records.get_mut(&log)?;
+        if held.block.is_none() {
+            let command = read_entry(context, log)?.command;
+            let end_ms = find_end_ms(&command, held.issued_at_ms);
+            let (list, expires_at_ms, site_names) = match command {
+                ControlCommand::Block {
+                    list, site_names, ..
+                } => (list, end_ms, site_names),
+                ControlCommand::Unblock(list) => (list, None, Vec::new()),
+                _ => return None,
+            };
+            held.block = Some(Arc::new(BlockRecord {
+                id: compute_block_id(log),
+                created_by: match held.signer.role {
+                    Role::Console => format!("{} at {}", list.user, held.signer.name),
+                    _ => held.signer.name.clone(),
+                },
+                list,
+                issued_at_ms: held.issued_at_ms,
+                expires_at_ms,
+                site_names,
+                alert: None,
+                copies: Vec::new(),
+            }));
         }
+        held.block.clone()
+    }
+
+    /// Returns the valid records, or `None` if one cannot be read. Frees the values of the others.
+    pub fn read_blocks(&mut self, context: &mut Context) -> Option<BlockSnapshot> {
+        let logs = BTreeSet::from_iter(self.iter_current_logs(context));
+        let ended_logs =
+            BTreeSet::from_iter(self.select_ended_logs(&logs, context.get_fleet_time_ms()));
+        for (log, record) in &mut self.records {
+            (record.block).take_if(|_| !logs.contains(log) && !ended_logs.contains(log));
+        }
+        let records = logs.iter().map(|log| self.load_block(context, *log));
+        let mut records = records.collect::<Option<Vec<_>>>()?;
         records.sort_by_key(|record| record.issued_at_ms);
+        let ended_records = (ended_logs.iter()).filter_map(|log| self.load_block(context, *log));
         Some(BlockSnapshot {
-            version: compute_hash(&(logs, context.rules.version())),
+            ended_records: ended_records.collect(),
+            version: compute_hash(&(logs, ended_logs, context.rules.version())),
             records,
             site_name: context.identity.site_name.clone(),
             rules: context.rules.clone(),
             fleet_addresses: BTreeSet::new(),
             annotations: Vec::new(),
+            lifted_addresses: Vec::new(),
+            response_ends: Vec::new(),
         })
     }
 

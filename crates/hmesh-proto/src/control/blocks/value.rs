@@ -6,7 +6,6 @@ use std::net::IpAddr;
 use hmesh_event::{CanonicalValue, canonicalize_value};
 use ipnet::{IpNet, Ipv4Net};
 
-const MAX_FIELD_BYTES: usize = 64;
 const MAX_VALUE_BYTES: usize = 256;
 /// The largest networks that one value may block: 65,536 IPv4 addresses, or an IPv6 provider's allocation.
 const MIN_IPV4_PREFIX_LENGTH: u8 = 16;
@@ -15,12 +14,7 @@ const MIN_IPV6_PREFIX_LENGTH: u8 = 32;
 /// Returns the field under which the blocks of `field` are listed. A firewall needs addresses and
 /// networks in one list, so `source.network` is `source.ip`.
 pub fn canonicalize_block_field(field: &str) -> Result<String, String> {
-    let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-    if !(1..=MAX_FIELD_BYTES).contains(&field.len()) || !field.bytes().all(is_valid) {
-        return Err(format!(
-            "the field {field:?} is not a name such as source.ip or user.name"
-        ));
-    }
+    hmesh_rules::check_block_field(field)?;
     if parse_network(field).is_some() {
         return Err(format!(
             "the field {field:?} is an address; put a field such as source.ip before it"

@@ -4,12 +4,14 @@
 //! suppress their blocks. Every process checks a copy itself, so its writer needs no trust. A vessel's scope
 //! holds the annotations of that vessel's incidents. See journal/design/automatic-blocks.md.
 
+mod admission;
 mod automatic_block;
 mod copier;
 mod refill;
 mod subscriptions;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_api::{Audience, SharedAnnotation};
@@ -18,10 +20,15 @@ use hmesh_verdict::VerdictHeader;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use self::automatic_block::{VerdictHash, derive_block, find_block_end_ms, hash_verdict};
+pub use self::admission::SuppressionParser;
+use self::automatic_block::{
+    EpisodeId, derive_block, find_block_end_ms, find_episode_id, list_entity_addresses,
+    merge_blocks,
+};
 pub use self::copier::VerdictCopier;
+pub use self::refill::{handle_blocks_awaited, send_refill_state};
 pub use self::subscriptions::reconcile_response_subscriptions;
-use super::blocks::{is_past_deletion, iter_fleet_addresses};
+use super::blocks::{compute_log_end_id, is_past_deletion, iter_fleet_addresses};
 use super::{BlockRecord, BlockSnapshot};
 use crate::context::Context;
 use crate::encoding::{compute_hash, decode_versioned, encode_versioned};
@@ -36,8 +43,15 @@ use crate::wire::Purpose;
 const ENTRY_VERSION: u8 = 1;
 /// Checking this many verdicts takes about 3 ms.
 const ENTRIES_PER_SLICE: usize = 6;
-/// A site reports this many of its newest automatic blocks, so that the report stays small.
-pub const REPORTED_BLOCK_COUNT: usize = 64;
+/// A site reports this many of its newest automatic blocks, which a server may have from a longer log.
+const REPORTED_BLOCK_COUNT: usize = 16;
+/// It reports how much it holds of this many logs.
+const REPORTED_LOG_COUNT: usize = 1024;
+/// A log is deleted as a whole, so it is closed at this length.
+const MAX_LOG_ENTRIES: u64 = 500;
+/// From this many entries of one origin and scope, its logs are deleted as soon as they have no effect.
+const CROWDED_ENTRY_COUNT: u64 = MAX_RESPONSE_ENTRIES / 2;
+const DELETION_INTERVAL_MS: i64 = 1000;
 /// After this long, a process no longer awaits its peers' entries. Those may run an earlier release.
 const SYNCHRONIZATION_TIMEOUT_MS: i64 = 5000;
 
@@ -62,6 +76,10 @@ fn has_responding_rule(context: &Context) -> bool {
     !context.rules.pack().get_responses().is_empty()
 }
 
+fn has_room(context: &Context, scope: SiteId) -> bool {
+    (context.logs).count_response_entries(scope, context.identity.node) < MAX_RESPONSE_ENTRIES
+}
+
 /// What the held response logs say under the current pack and revocations.
 #[derive(Default)]
 pub struct Responses {
@@ -72,18 +90,20 @@ pub struct Responses {
     is_synchronized: bool,
     /// When this process started to await that.
     awaited_since_ms: Option<i64>,
-    /// Whether this node started without the shore's blocks, and has yet to tell its peers that it has them.
-    is_refill_unannounced: bool,
-    blocks: BTreeMap<VerdictHash, Arc<BlockRecord>>,
+    blocks: BTreeMap<EpisodeId, Arc<BlockRecord>>,
+    /// The addresses of each log's verdicts that cause no block, but may have done so before.
+    lifted_addresses: BTreeMap<LogId, Vec<Arc<str>>>,
+    /// Changes with `blocks` and `lifted_addresses`.
+    block_version: u64,
     annotations: BTreeMap<Position, Arc<SharedAnnotation>>,
     /// The time after which no entry of each log has an effect.
     log_ends_ms: BTreeMap<LogId, i64>,
     /// Changes with `annotations`.
     annotation_version: u64,
-    /// The day of the last deletion pass, by the confirmed time.
-    deletion_day: Option<i64>,
-    /// The day on which this process last appended to each scope. Each day has its own log.
-    append_days: BTreeMap<SiteId, i64>,
+    next_deletion_ms: i64,
+    /// The end of each log to which this process appends, and the day of its first entry. The keys are a
+    /// scope and the magnitude of the entries' lifetime, so that a long block keeps no short ones stored.
+    open_logs: BTreeMap<(SiteId, u32), (Position, i64)>,
 }
 
 impl Responses {
@@ -96,7 +116,8 @@ impl Responses {
         self.annotations.clear();
         self.log_ends_ms.clear();
         self.annotation_version += 1;
-        self.deletion_day = None;
+        self.lifted_addresses.clear();
+        self.block_version += 1;
     }
 
     pub fn add_entry(&mut self, position: Position) {
@@ -122,9 +143,7 @@ impl Responses {
     /// Applies the entry at `position`. Returns the end of its effect, unless it is invalid.
     fn read_entry(&mut self, context: &mut Context, position: Position) -> Option<i64> {
         let entry = context.logs.read_entry(position)?;
-        if context.logs.is_invalid_or_revoked(position) {
-            return None;
-        }
+        let is_valid = !context.logs.is_invalid_or_revoked(position);
         let audience = match position.log.site {
             RESPONSE_SCOPE => Audience::Fleet,
             scope => Audience::Vessel(toggle_vessel_scope(scope)),
@@ -134,15 +153,22 @@ impl Responses {
                 // The pack that gives the verdict a block may still be in transit.
                 let end_ms = find_block_end_ms(context, &verdict)
                     .or_else(|| Some(VerdictHeader::decode(&verdict)?.time_ms))?;
-                let hash = hash_verdict(&verdict);
-                if !self.blocks.contains_key(&hash)
-                    && !is_past_deletion(context, end_ms)
-                    && let Some(block) = derive_block(context, &verdict)
-                {
-                    self.blocks.insert(hash, Arc::new(block));
+                let episode = find_episode_id(&verdict)?;
+                let is_known = (self.blocks.get(&episode))
+                    .is_some_and(|block| block.copies.contains(&position));
+                if !is_known && !is_past_deletion(context, end_ms) {
+                    match is_valid.then(|| derive_block(context, &verdict)).flatten() {
+                        Some(block) => self.insert_block(episode, position, block),
+                        None => {
+                            let addresses = self.lifted_addresses.entry(position.log).or_default();
+                            addresses.extend(list_entity_addresses(&verdict));
+                            self.block_version += 1;
+                        }
+                    }
                 }
-                Some(end_ms)
+                is_valid.then_some(end_ms)
             }
+            _ if !is_valid => None,
             ResponseEntry::Verdict(_) => None,
             ResponseEntry::Annotation {
                 expires_at_ms,
@@ -156,30 +182,57 @@ impl Responses {
                 };
                 self.annotations.insert(position, Arc::new(annotation));
                 self.annotation_version += 1;
-                Some(expires_at_ms)
+                // The signer's pack may have had shorter blocks than the pack in use.
+                let responses = context.rules.pack().get_responses().values();
+                let longest_ms = responses.map(|response| response.duration_ms).max();
+                let extension_ms = longest_ms.filter(|_| audience == Audience::Fleet);
+                Some(expires_at_ms.saturating_add(extension_ms.unwrap_or(0)))
             }
         }
     }
 
-    /// Returns false if this process has reached its limit of entries in `scope`.
+    fn insert_block(&mut self, episode: EpisodeId, position: Position, mut block: BlockRecord) {
+        block.copies.push(position);
+        if let Some(other) = self.blocks.get(&episode) {
+            block = merge_blocks(other, &block);
+        }
+        self.blocks.insert(episode, Arc::new(block));
+        self.block_version += 1;
+    }
+
+    /// Appends an entry whose effect ends at `end_ms`. Returns its position, unless this process has reached
+    /// its limit of entries in `scope`.
     fn append_entry(
         &mut self,
         context: &mut Context,
         scope: SiteId,
+        end_ms: i64,
         entry: &ResponseEntry,
-    ) -> bool {
+    ) -> Option<Position> {
         let entry = encode_versioned(ENTRY_VERSION, entry);
-        let entry_count = (context.logs).count_response_entries(scope, context.identity.node);
-        if entry_count >= MAX_RESPONSE_ENTRIES || entry.len() > crate::log::MAX_ENTRY_BYTES {
+        if !has_room(context, scope) || entry.len() > crate::log::MAX_ENTRY_BYTES {
             context.count_drop("response_over_limit");
-            return false;
+            return None;
         }
-        let day = context.unix_ms / DAY_MS;
-        if self.append_days.insert(scope, day) != Some(day) {
-            context.close_log(scope, Stream::Annotation);
+        let lifetime_minutes = end_ms.saturating_sub(context.unix_ms) / 60_000;
+        let (key, day) = (
+            (scope, lifetime_minutes.max(1).ilog(16)),
+            context.unix_ms / DAY_MS,
+        );
+        if let Some(&(end, first_day)) = self.open_logs.get(&key)
+            && first_day == day
+            && end.sequence < MAX_LOG_ENTRIES
+        {
+            context.reopen_log(end);
         }
         context.append_entries(scope, Stream::Annotation, [entry]);
-        true
+        let end = context.get_log_end(scope, Stream::Annotation)?;
+        context.close_log(scope, Stream::Annotation);
+        self.open_logs.insert(key, (end, day));
+        Some(Position {
+            log: end.log,
+            sequence: end.sequence - 1,
+        })
     }
 
     /// Signs and spreads an annotation. Returns false if this process has reached its limit.
@@ -194,7 +247,7 @@ impl Responses {
             expires_at_ms,
             payload: payload.into(),
         };
-        self.append_entry(context, get_scope(audience), &entry)
+        (self.append_entry(context, get_scope(audience), expires_at_ms, &entry)).is_some()
     }
 
     /// Returns a number that changes with [`Self::list_annotations`], or `None` while that is incomplete.
@@ -216,36 +269,55 @@ impl Responses {
         (self.blocks.values().map(|block| block.issued_at_ms + 1)).max()
     }
 
-    /// Returns the [`BlockRecord::id`] of the [`REPORTED_BLOCK_COUNT`] blocks with the latest events.
-    pub fn list_newest_ids(&self) -> Vec<u32> {
-        let get_order = |block: &Arc<BlockRecord>| (block.get_event_time_ms(), block.id);
-        let mut orders = Vec::from_iter(self.blocks.values().map(get_order));
-        orders.sort_unstable();
-        let newest = orders.iter().rev().take(REPORTED_BLOCK_COUNT);
-        newest.map(|(_, id)| *id).collect()
+    /// Returns what shows another process which automatic blocks this one has: the [`BlockRecord::id`] of
+    /// those with the latest events, and the ids of the ends of the logs.
+    pub fn list_newest_ids(&self, context: &Context) -> Vec<u32> {
+        let mut blocks = Vec::from_iter(self.blocks.values());
+        blocks.retain(|block| block.expires_at_ms > Some(context.get_fleet_time_ms()));
+        blocks.sort_unstable_by_key(|block| Reverse((block.get_event_time_ms(), block.id)));
+        let mut logs = BTreeSet::new();
+        for copy in blocks.iter().flat_map(|block| &block.copies) {
+            logs.extend((logs.len() < REPORTED_LOG_COUNT).then_some(copy.log));
+        }
+        let ends = (context.logs.held.iter_site(RESPONSE_SCOPE))
+            .filter(|(log, range)| range.start == 0 && logs.contains(log))
+            .map(|(log, range)| compute_log_end_id(log, range.end));
+        let newest = blocks.iter().take(REPORTED_BLOCK_COUNT);
+        newest.map(|block| block.id).chain(ends).collect()
     }
 
     /// Adds the automatic blocks to the `snapshot` of the commands.
     pub fn extend_snapshot(&self, context: &Context, snapshot: &mut BlockSnapshot) {
-        if self.blocks.is_empty() {
+        if self.blocks.is_empty() && self.lifted_addresses.is_empty() {
             return;
         }
         snapshot.records.extend(self.blocks.values().cloned());
-        let ids = Vec::from_iter(self.blocks.values().map(|block| block.id));
         snapshot.records.sort_by_key(|record| record.issued_at_ms);
+        snapshot.lifted_addresses = self.lifted_addresses.values().flatten().cloned().collect();
+        snapshot.response_ends = (context
+            .logs
+            .select_held(RESPONSE_SCOPE, |_| true)
+            .iter_log_ends())
+        .collect();
         snapshot.fleet_addresses = iter_fleet_addresses(context).collect();
+        // A vessel has the mutes and marks of its incidents even if their rule did not respond at the time.
+        let audiences = [Audience::Fleet, Audience::Vessel(context.identity.site)];
         snapshot.annotations = (self.annotations.values())
-            .filter(|annotation| annotation.audience == Audience::Fleet)
+            .filter(|annotation| audiences.contains(&annotation.audience))
             .cloned()
             .collect();
-        let versions = (snapshot.version, self.annotation_version);
-        snapshot.version = compute_hash(&(versions, ids, &snapshot.fleet_addresses));
+        let versions = (
+            snapshot.version,
+            self.annotation_version,
+            self.block_version,
+        );
+        snapshot.version = compute_hash(&(versions, &snapshot.fleet_addresses));
     }
 
     pub fn reconcile_responses(&mut self, context: &mut Context, replicator: &Replicator) {
         self.update_synchronization(context, replicator);
-        let day = (context.logs.history.confirmed_ms).map(|time_ms| time_ms / DAY_MS);
-        if self.unread.is_empty() && std::mem::replace(&mut self.deletion_day, day) != day {
+        if self.unread.is_empty() && self.next_deletion_ms <= context.clock_ms {
+            self.next_deletion_ms = context.clock_ms + DELETION_INTERVAL_MS;
             self.delete_obsolete_logs(context);
         }
     }
@@ -270,15 +342,37 @@ impl Responses {
     }
 
     fn delete_obsolete_logs(&mut self, context: &mut Context) {
-        let is_obsolete = |end_ms: i64| is_past_deletion(context, end_ms);
-        (self.blocks).retain(|_, block| !block.expires_at_ms.is_some_and(is_obsolete));
-        let logs = self
-            .log_ends_ms
-            .extract_if(.., |_, end_ms| is_obsolete(*end_ms));
-        for (log, _) in Vec::from_iter(logs) {
-            context.logs.remove_log(log);
-            self.annotations.retain(|position, _| position.log != log);
-            self.annotation_version += 1;
+        let mut entry_counts = BTreeMap::<_, u64>::new();
+        for log in self.log_ends_ms.keys() {
+            let length = context
+                .logs
+                .held
+                .get_last_range(*log)
+                .map_or(0, |range| range.end);
+            *entry_counts.entry((log.site, log.origin)).or_default() += length;
         }
+        let now_ms = (context.logs.history.confirmed_ms).unwrap_or(context.get_fleet_time_ms());
+        let annotated_logs =
+            BTreeSet::from_iter(self.annotations.keys().map(|position| position.log));
+        let logs = self.log_ends_ms.extract_if(.., |log, end_ms| {
+            // A longer `duration` brings back the blocks of all retained verdicts, so their suppressions stay.
+            let has_suppressions = log.site == RESPONSE_SCOPE && annotated_logs.contains(log);
+            let delay_ms = i64::from(has_suppressions) * context.config.get_retention_ms();
+            is_past_deletion(context, end_ms.saturating_add(delay_ms))
+                || *end_ms < now_ms && entry_counts[&(log.site, log.origin)] >= CROWDED_ENTRY_COUNT
+        });
+        let logs = BTreeSet::from_iter(logs.map(|(log, _)| log));
+        if logs.is_empty() {
+            return;
+        }
+        logs.iter().for_each(|log| context.logs.remove_log(*log));
+        let is_held = |position: &Position| context.logs.held.contains(*position);
+        (self.blocks).retain(|_, block| block.copies.iter().any(is_held));
+        self.annotations.retain(|position, _| is_held(position));
+        self.lifted_addresses.retain(|log, _| !logs.contains(log));
+        self.open_logs
+            .retain(|_, (end, _)| !logs.contains(&end.log));
+        self.annotation_version += 1;
+        self.block_version += 1;
     }
 }

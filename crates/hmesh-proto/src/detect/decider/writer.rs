@@ -20,11 +20,19 @@ use crate::wire::Message;
 
 /// A larger proof is replaced by a sample; this one takes 1.5 s of a 64 kbit/s link.
 const MAX_PROOF_BYTES: usize = 12 << 10;
+/// A sample causes no block, so a rule with `respond` may use what the key and the rule leave of an entry.
+const MAX_RESPONDING_PROOF_BYTES: usize = crate::log::MAX_ENTRY_BYTES - (16 << 10);
 
 /// Returns `proof` if it is small; otherwise the smallest chunk proofs of two nodes, or one entry of
 /// each. Two entries, a key and a rule or its summary are far below [`crate::log::MAX_ENTRY_BYTES`].
-fn limit_proof_size(mut proof: Proof, trust: &mut Trust) -> Proof {
-    if encode(&proof).len() <= MAX_PROOF_BYTES {
+fn limit_proof_size(mut proof: Proof, max_bytes: usize, trust: &mut Trust) -> Proof {
+    // Each entry also has a delay, of up to 6 bytes.
+    let delay_bytes = if max_bytes > MAX_PROOF_BYTES {
+        6 * proof.iter_entries().count()
+    } else {
+        0
+    };
+    if encode(&proof).len() + delay_bytes <= max_bytes {
         return proof;
     }
     proof
@@ -84,7 +92,12 @@ impl Decider {
         let sites = (facts.clone().map(|fact| SiteId(fact.source.site)))
             .chain(linked_sites)
             .collect();
-        let proof = limit_proof_size(std::mem::take(&mut proving.proof), &mut context.logs.trust);
+        let max_bytes = match context.rules.get_response(rule.id()) {
+            Some(_) => MAX_RESPONDING_PROOF_BYTES,
+            None => MAX_PROOF_BYTES,
+        };
+        let proof = std::mem::take(&mut proving.proof);
+        let proof = limit_proof_size(proof, max_bytes, &mut context.logs.trust);
         let changed_ms =
             (rule.definition().changed_ms).filter(|time_ms| witness.time_ms < *time_ms);
         VerdictBody {

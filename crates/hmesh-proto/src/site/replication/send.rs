@@ -336,9 +336,7 @@ impl Replicator {
             && !std::mem::replace(&mut outbound.is_caught_up[priority as usize], true)
         {
             let is_ready = match outbound.purpose {
-                Purpose::Responses if context.directory.is_vessel(context.identity.site) => {
-                    !context.directory.awaits_shore_blocks
-                }
+                Purpose::Responses => !context.directory.awaits_shore_blocks,
                 _ => context.membership.is_ready(),
             };
             let caught_up = SyncMessage::CaughtUp { priority, is_ready };

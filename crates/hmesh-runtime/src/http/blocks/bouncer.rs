@@ -25,6 +25,8 @@ use crate::http::parameters::Parameters;
 const FIELD: &str = "source.ip";
 /// The longest time for which a lost reply leaves a bouncer wrong.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(600);
+/// A bouncer's own timeout of a ban ends at most this long after the block's end.
+const TIMEOUT_LAG_MS: i64 = 3000;
 /// Further bouncers get the whole list in every reply.
 const MAX_BOUNCERS: usize = 1024;
 
@@ -60,13 +62,18 @@ struct Decision<'a> {
     duration: String,
 }
 
-fn build_decision<'a>(value: &'a str, record: &'a BlockRecord, unix_ms: i64) -> Decision<'a> {
-    let remaining_ms = record.expires_at_ms.map_or(0, |end_ms| end_ms - unix_ms);
+fn build_decision<'a>(
+    value: &'a str,
+    record: Option<&'a BlockRecord>,
+    unix_ms: i64,
+) -> Decision<'a> {
+    let remaining_ms =
+        (record.and_then(|record| record.expires_at_ms)).map_or(0, |end_ms| end_ms - unix_ms);
     Decision {
-        // A bouncer may parse it as a double.
-        id: hmesh_proto::encoding::compute_hash(&value) >> 11,
+        // Some bouncers parse it as a signed integer of 32 bits.
+        id: (hmesh_proto::encoding::compute_hash(&value) >> 33).max(1),
         origin: "hmesh",
-        scenario: Some(&*record.list.reason)
+        scenario: (record.map(|record| &*record.list.reason))
             .filter(|reason| !reason.is_empty())
             .unwrap_or("block"),
         scope: if value.contains('/') { "Range" } else { "Ip" },
@@ -82,34 +89,49 @@ struct Changes<'a> {
     deleted: Vec<Decision<'a>>,
 }
 
-/// A bouncer applies `deleted` first, and ignores a new value that it has. So a block whose end has
-/// changed is in both lists.
+/// Some bouncers apply `new` first, so a blocked value is never in `deleted`. Others ignore a new value that
+/// they have, and drop it at its former end, so an extended block is in `new` again after that end.
 fn list_changes<'a>(
     former: Option<&'a BlockView>,
     view: &'a BlockView,
     is_repeat: bool,
 ) -> Changes<'a> {
-    let lacks_block = |other: &BlockView, value, record: &BlockRecord| {
-        let block = other.table.find_block(FIELD, value, other.unix_ms);
-        block.is_none_or(|block| block.expires_at_ms != record.expires_at_ms)
+    let records = (view.table.records.iter().chain(&view.table.ended_records))
+        .filter(|record| record.list.field == FIELD);
+    let has_just_passed = |end_ms: i64| {
+        let times_ms = former.map_or(view.unix_ms, |former| former.unix_ms) + 1..=view.unix_ms;
+        times_ms.contains(&end_ms) || times_ms.contains(&(end_ms + TIMEOUT_LAG_MS))
     };
+    let timed_out_values = BTreeSet::from_iter(
+        (records
+            .clone()
+            .filter(|record| record.expires_at_ms.is_some_and(has_just_passed)))
+        .flat_map(|record| record.list.values.iter().map(String::as_str)),
+    );
     let new = (view.table.iter_blocks(FIELD, view.unix_ms)).filter(|(value, record)| {
-        is_repeat || former.is_none_or(|former| lacks_block(former, value, record))
+        let sent = former.and_then(|former| former.table.find_block(FIELD, value, former.unix_ms));
+        is_repeat
+            || timed_out_values.contains(value)
+            || sent.is_none_or(|sent| sent.expires_at_ms != record.expires_at_ms)
     });
-    let ended = (former.into_iter())
+    let sent = (former.into_iter())
         .flat_map(|former| former.table.iter_blocks(FIELD, former.unix_ms))
-        .filter(|(value, record)| lacks_block(view, value, record));
-    // The bouncer may have any value that a record names, from before a restart of this process.
-    let named = (view.table.records.iter())
-        .filter(|record| is_repeat && record.list.field == FIELD)
-        .flat_map(|record| (record.list.values.iter()).map(|value| (value.as_str(), &**record)))
-        .filter(|(value, _)| view.table.find_block(FIELD, value, view.unix_ms).is_none())
+        .map(|(value, record)| (value, Some(record)));
+    // The bouncer may have any value that a record or a verdict names, from before a restart of this process.
+    let named = records
+        .flat_map(|record| {
+            (record.list.values.iter()).map(|value| (value.as_str(), Some(&**record)))
+        })
+        .chain((view.table.lifted_addresses.iter()).map(|value| (&**value, None)))
+        .take_while(|_| is_repeat)
         .filter(|(value, _)| parse_network(value).is_some());
     let mut deleted_values = BTreeSet::new();
-    let deleted = (ended.chain(named)).filter(|(value, _)| deleted_values.insert(*value));
+    let deleted = sent.chain(named).filter(|(value, _)| {
+        view.table.find_block(FIELD, value, view.unix_ms).is_none() && deleted_values.insert(*value)
+    });
     let to_decision = |(value, record)| build_decision(value, record, view.unix_ms);
     Changes {
-        new: new.map(to_decision).collect(),
+        new: (new.map(|(value, record)| to_decision((value, Some(record))))).collect(),
         deleted: deleted.map(to_decision).collect(),
     }
 }
@@ -144,7 +166,7 @@ pub async fn find_decisions(
     );
     let decisions = Vec::from_iter(values.iter().filter_map(|value| {
         let record = table.find_block(FIELD, value, unix_ms)?;
-        Some(build_decision(value, record, unix_ms))
+        Some(build_decision(value, Some(record), unix_ms))
     }));
     Ok(Json(Some(decisions).filter(|decisions| !decisions.is_empty())).into_response())
 }

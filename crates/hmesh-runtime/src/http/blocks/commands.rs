@@ -9,13 +9,13 @@ use axum::extract::rejection::JsonRejection;
 use axum::{Extension, Json};
 use hmesh_alerts::{ApiError, Suppressions, UserName};
 use hmesh_proto::{
-    BlockList, BlockRecord, ControlCommand, REPORTED_BLOCK_COUNT, SharedAnnotation, SiteReport,
+    BlockList, BlockRecord, ControlCommand, LogId, ReportedRecords, SharedAnnotation, SiteReport,
     Timestamp, Unblocks, canonicalize_block_field, canonicalize_block_value, parse_network,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{BlockView, BlocksState, run_blocking};
+use super::{BlockView, BlocksState, build_table, run_blocking};
 use crate::http::parameters::Parameters;
 use crate::http::routes::wait_for_fleet_records;
 
@@ -27,8 +27,7 @@ const MAX_LISTED_VALUES: usize = 10;
 /// The records that a site has reported.
 struct SiteRecords<'a> {
     report: &'a SiteReport,
-    /// A site reports only its newest automatic blocks. Those with an earlier event time count as applied.
-    applied_before_ms: Option<i64>,
+    records: ReportedRecords<'a>,
     /// `None` if no node of the site has made an annotation.
     suppressions: Option<Suppressions>,
 }
@@ -36,32 +35,17 @@ struct SiteRecords<'a> {
 impl<'a> SiteRecords<'a> {
     fn new(
         report: &'a SiteReport,
-        event_times_ms: &HashMap<u32, i64>,
+        log_ends: &HashMap<u32, (LogId, u64)>,
         annotations: &[Arc<SharedAnnotation>],
     ) -> Self {
-        let ids = report.health.block_ids.iter();
-        let mut times_ms = Vec::from_iter(ids.filter_map(|id| event_times_ms.get(id).copied()));
-        times_ms.sort_unstable();
-        // This server may lack some of the reported blocks.
-        let applied_before_ms = times_ms.into_iter().nth_back(REPORTED_BLOCK_COUNT / 2);
         Self {
             report,
-            applied_before_ms,
+            records: ReportedRecords::new(&report.health.block_ids, log_ends),
             suppressions: (annotations
                 .iter()
                 .any(|shared| shared.signer.site_name == report.site))
             .then(|| Suppressions::new(annotations, &report.site)),
         }
-    }
-
-    fn has_record(&self, record: &BlockRecord) -> bool {
-        self.report
-            .health
-            .block_ids
-            .binary_search(&record.id)
-            .is_ok()
-            || (record.get_event_time_ms())
-                .is_some_and(|time_ms| Some(time_ms) <= self.applied_before_ms)
     }
 }
 
@@ -83,7 +67,7 @@ impl<'a> Delivery<'a> {
             let has_node_down = site.report.health.problem_counts.get("node_down") > Some(&0);
             let is_muted = (site.suppressions.as_ref().zip(record.alert.as_ref()))
                 .is_some_and(|(suppressions, alert)| suppressions.covers_alert(alert));
-            let names = match (site.has_record(record), has_node_down) {
+            let names = match (site.records.has_record(record), has_node_down) {
                 _ if is_muted => &mut delivery.muted,
                 (true, false) => &mut delivery.applied,
                 (true, true) => &mut delivery.unconfirmed,
@@ -133,13 +117,11 @@ fn describe_commands(
     selection: Option<Selection>,
 ) -> Vec<Value> {
     let (unblocks, mut commands) = (Unblocks::new(&table.records), Vec::new());
-    let event_times_ms = (table.records.iter())
-        .filter_map(|record| Some((record.id, record.get_event_time_ms()?)))
-        .collect();
+    let log_ends = table.index_log_ends();
     let sites = &Vec::from_iter(
         sites
             .iter()
-            .map(|report| SiteRecords::new(report, &event_times_ms, &table.annotations)),
+            .map(|report| SiteRecords::new(report, &log_ends, &table.annotations)),
     );
     let get_creation_ms =
         |record: &BlockRecord| record.get_event_time_ms().unwrap_or(record.issued_at_ms);
@@ -232,6 +214,25 @@ pub async fn list_commands(
         run_blocking(move || describe_commands(&view, &sites, &status.rule_version, selection))
             .await?;
     Ok(Json(json!({ "commands": commands })))
+}
+
+/// Answers with the lowest issue time of a command with the values of `list`, and with the blocked networks
+/// that contain them. It also works while the server may lack blocks.
+pub async fn find_conflicts(
+    State(blocks): BlocksState,
+    list: Result<Json<BlockList>, JsonRejection>,
+) -> Result<Json<Value>, ApiError> {
+    let (Json(list), unix_ms) = (list?, blocks.get_unix_ms());
+    let snapshot = blocks.mesh.run_query(|mesh| mesh.read_blocks());
+    let snapshot =
+        snapshot.ok_or_else(|| ApiError::unavailable("a block cannot be read from the disk"))?;
+    run_blocking(move || {
+        Json(json!({
+            "min_issue_ms": snapshot.find_min_issue_ms(&list),
+            "covering_networks": build_table(snapshot).list_covering_networks(&list, unix_ms),
+        }))
+    })
+    .await
 }
 
 #[derive(Deserialize)]

@@ -6,13 +6,15 @@ mod commands;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use hmesh_alerts::{ApiError, Suppressions};
-use hmesh_proto::{BlockSnapshot, BlockTable, Mesh, Timestamp, canonicalize_block_field};
+use hmesh_proto::{
+    BlockSnapshot, BlockTable, MAX_MESSAGE_BYTES, Mesh, Timestamp, canonicalize_block_field,
+};
 use serde::Serialize;
 
 use super::parameters::Parameters;
@@ -21,6 +23,9 @@ use crate::driver::{MeshHandle, RETRY_INTERVAL, get_unix_ms};
 
 /// The paths that a firewall's token may read.
 pub const FIREWALL_PATHS: [&str; 3] = ["/v1/blocks", "/v1/decisions", "/v1/decisions/stream"];
+
+/// Where `hmesh block` and `hmesh unblock` compare their values with the held records. It changes nothing.
+pub const CONFLICTS_PATH: &str = "/v1/control/block-conflicts";
 
 const AUTOMATIC_BLOCKS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -96,13 +101,28 @@ impl Blocks {
 
 /// Returns the routes. The caller adds authentication.
 pub fn build_router(mesh: MeshHandle) -> Router {
+    mesh.run_query(|mesh| {
+        mesh.set_suppression_parser(|annotations| {
+            // No site has this name, so no node's mute counts.
+            let suppressions = Suppressions::new(annotations, "");
+            Box::new(move |alert| suppressions.covers_alert(alert))
+        })
+    });
     let [blocks_path, decisions_path, stream_path] = FIREWALL_PATHS;
     let commands = get(commands::list_commands).post(commands::submit_command);
     Router::new()
         .route(blocks_path, get(list_blocks))
         .route(decisions_path, get(bouncer::find_decisions))
-        .route(stream_path, get(bouncer::stream_decisions))
+        // As in CrowdSec, `HEAD` consumes no changes.
+        .route(
+            stream_path,
+            get(bouncer::stream_decisions).head(async || ()),
+        )
         .route(commands::PATH, commands)
+        .route(
+            CONFLICTS_PATH,
+            post(commands::find_conflicts).layer(DefaultBodyLimit::max(2 * MAX_MESSAGE_BYTES)),
+        )
         .with_state(Arc::new(Blocks {
             mesh,
             cache: Default::default(),
