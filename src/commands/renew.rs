@@ -1,15 +1,32 @@
 //! `hmesh renew`: issues the certificates that expire soon again, and sends them through the mesh.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use hmesh_console::ApiClient;
-use hmesh_credentials::{Registry, read_credentials};
+use hmesh_credentials::{Registry, read_credentials, write_text_file};
 use hmesh_identity::{Identity, Role};
 use hmesh_proto::{ControlCommand, Renewal, import_revocations};
 
 use super::ca::{DEFAULT_VALIDITY_DAYS, print_identities};
 use super::control::{OperatorArguments, post_command, wait_for_status, warn_unless_spread};
+
+/// In the authority's directory, the site and the expiry of each renewal that a server has accepted.
+const SENT_RENEWALS_FILE: &str = ".sent-renewals.json";
+
+type RenewalKeys = BTreeSet<(String, i64)>;
+
+fn read_sent_renewals(directory: &Path) -> anyhow::Result<RenewalKeys> {
+    let path = directory.join(SENT_RENEWALS_FILE);
+    let keys: anyhow::Result<_> = match std::fs::read(&path) {
+        Ok(bytes) => serde_json::from_slice(&bytes).map_err(Into::into),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(RenewalKeys::new()),
+        Err(error) => Err(error.into()),
+    };
+    keys.with_context(|| format!("cannot read {}", path.display()))
+}
 
 /// The arguments of `hmesh renew`.
 #[derive(clap::Args)]
@@ -30,25 +47,29 @@ pub struct Arguments {
     operator: OperatorArguments,
 }
 
-/// Returns the certificates of `registry` that expire by `limit_ms`, except the revoked and the retired.
+/// Returns the certificates of `registry` that expire by `limit_ms`, and the others whose renewal has been sent
+/// but is voided or lost. Both omit the revoked and the retired.
 async fn list_due_identities(
     registry: &Registry,
     client: &ApiClient,
     limit_ms: i64,
-) -> anyhow::Result<Vec<Identity>> {
+    sent_renewals: &RenewalKeys,
+) -> anyhow::Result<(Vec<Identity>, Vec<Identity>)> {
     let export = client.fetch_bytes("/v1/control/revocations").await?;
     let trust = import_revocations(registry.get_trust_root(), &export)?;
-    let retirements = (wait_for_status(client, |_| true).await?)
-        .and_then(|status| status.retirements)
-        .context("the server's release has no renewals; upgrade it")?;
+    let status = wait_for_status(client, |_| true).await?.unwrap_or_default();
+    let retirements =
+        (status.retirements).context("the server's release has no renewals; upgrade it")?;
     let mut identities = registry.list_own_identities()?;
     identities.retain(|identity| {
-        identity.expires_ms <= limit_ms
+        let key = (identity.site_name.clone(), identity.expires_ms);
+        let is_sent = sent_renewals.contains(&key) || status.voided_renewals.contains(&key);
+        (identity.expires_ms <= limit_ms || is_sent && !status.renewals.contains(&key))
             && !trust.is_revoked(identity)
             && !retirements.nodes.contains(&identity.node)
             && !retirements.sites.contains(&identity.site)
     });
-    Ok(identities)
+    Ok((identities.into_iter()).partition(|identity| identity.expires_ms <= limit_ms))
 }
 
 /// Returns the new certificates of `due`, and warns of each that the mesh cannot deliver.
@@ -97,14 +118,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .operator
         .run_as_operator(async |operator, client| {
             let limit_ms = limit.timestamp().as_millisecond();
-            let due = list_due_identities(&registry, client, limit_ms).await?;
-            let renewed = issue_renewals(&registry, due, now.as_millisecond(), arguments.days)?;
+            let mut sent_renewals = read_sent_renewals(&arguments.authority_directory)?;
+            let (due, undelivered) =
+                list_due_identities(&registry, client, limit_ms, &sent_renewals).await?;
+            let mut renewed = issue_renewals(&registry, due, now.as_millisecond(), arguments.days)?;
+            renewed.extend(undelivered);
+            let get_key = |identity: &Identity| (identity.site_name.clone(), identity.expires_ms);
+            renewed.sort_by_key(get_key);
             if arguments.dry_run {
                 print_identities(&renewed)?;
                 println!("Dry run: nothing was renewed");
                 return Ok(());
             }
-            for identities in renewed.chunk_by(|left, right| left.site == right.site) {
+            for identities in renewed.chunk_by(|left, right| get_key(left) == get_key(right)) {
                 let renewal = Renewal {
                     site_name: identities[0].site_name.clone(),
                     expires_ms: identities[0].expires_ms,
@@ -113,6 +139,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                         .collect(),
                 };
                 post_command(client, operator, None, ControlCommand::Renew(renewal)).await?;
+                sent_renewals.insert(get_key(&identities[0]));
+                let json = serde_json::to_string(&sent_renewals)?;
+                write_text_file(&arguments.authority_directory, SENT_RENEWALS_FILE, json)?;
                 (identities.iter()).try_for_each(|identity| registry.record_renewal(identity))?;
             }
             println!("Renewed {} certificates", renewed.len());

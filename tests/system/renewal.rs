@@ -155,3 +155,27 @@ fn revoked_and_retired_keys_are_not_renewed_and_an_unsaved_renewal_is_reported()
     let shorter = "renew --ca ca --within 3000d --days 10 --operator keys/operator";
     expect_failure(run_command(&fleet, "console", shorter), "would not outlast");
 }
+
+#[test]
+fn a_renewal_that_is_voided_before_a_vessel_has_it_is_sent_again() {
+    let (fleet, former_ms) = start_fleet(&[("port", 1, 1), ("vessel", 1, 1)], 3_600_000);
+    let enrolment =
+        "ca enrol --ca ca --site office --name second --role operator --output keys/second";
+    expect_success(run_command(&fleet, "console", enrolment));
+    fleet.wait_until_connected();
+    fleet.run_action("partition vessel-01");
+    expect_success(run_command(&fleet, "console", RENEWAL));
+    let revocation = "revoke keys/operator/certificate.pem --void-history --operator keys/second";
+    expect_success(run_command(&fleet, "console", revocation));
+    fleet.run_action("heal");
+    let renewal = RENEWAL.replace("keys/operator", "keys/second");
+    for expected in ["Renewed 3 certificates\n", "Renewed 0 certificates\n"] {
+        assert_eq!(
+            expect_success(run_command(&fleet, "console", &renewal)),
+            expected
+        );
+    }
+    assert!(wait_until(RECOVERY_TIMEOUT, || read_expiry_ms(
+        &fleet, VESSEL[0]
+    ) > former_ms));
+}

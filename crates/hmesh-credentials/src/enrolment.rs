@@ -124,9 +124,15 @@ impl Registry {
         if key == new_key.public_key() {
             write_private_key(output_directory, &new_key)?;
         }
-        let certificate = self.certify_key(subject, key, expires_ms)?;
-        write_public_files(output_directory, &certificate, self.get_trust_root())?;
-        Ok(self.get_trust_root().verify_certificate(&certificate)?)
+        let trust_root = self.get_trust_root();
+        let recorded =
+            trust_root.verify_certificate(&self.certify_key(subject, key, expires_ms)?)?;
+        // The authority's directory may be from before a renewal.
+        let identity = (read_identity(&output_directory.join(CERTIFICATE_FILE), trust_root).ok())
+            .filter(|stored| stored.is_renewal_of(&recorded))
+            .unwrap_or(recorded);
+        write_public_files(output_directory, &identity.certificate, trust_root)?;
+        Ok(identity)
     }
 
     /// Fails unless this authority can enrol `subject` in its site, whatever the key.

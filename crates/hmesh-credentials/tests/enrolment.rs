@@ -83,3 +83,21 @@ fn a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal() {
     // The issuer's own renewal stays under its revocation.
     (site.renew_certificate(&certificate, None, NEVER_EXPIRES_MS, &node)).unwrap();
 }
+
+#[test]
+fn an_enrolment_with_a_restored_authority_keeps_a_renewed_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let [ca, node] = ["ca", "node"].map(|name| directory.path().join(name));
+    let fleet = Registry::create_fleet(&ca, "fleet").unwrap();
+    let enrol_node = || {
+        fleet
+            .enrol_subject(&build_subject("node"), None, 4_000_000_000_000, &node)
+            .unwrap()
+    };
+    let (former, certificate) = (enrol_node(), node.join("certificate.pem"));
+    (fleet.renew_certificate(&certificate, None, NEVER_EXPIRES_MS, &node)).unwrap();
+    let renewed = std::fs::read(&certificate).unwrap();
+    fleet.record_renewal(&former).unwrap();
+    enrol_node();
+    assert_eq!(std::fs::read(&certificate).unwrap(), renewed);
+}

@@ -11,7 +11,7 @@ use hmesh_identity::{NodeId, SiteId};
 
 use crate::context::Context;
 use crate::fleet::directory::is_shore_node;
-use crate::link::{LOOPBACK, LinkKind};
+use crate::link::{LOOPBACK, LinkKind, is_dialled};
 use crate::placement::{
     REPLICA_COUNT, compute_rank_key, get_mirror_subject, rank_nodes, rank_replicas,
 };
@@ -166,6 +166,24 @@ pub fn choose_link(context: &mut Context, peers: Vec<Peer>) -> Option<Connection
         }
     }
     None
+}
+
+/// If the dials to `holders` fail, returns a dialled link to another node of their sites, such as the only
+/// one that accepts TCP. That node fetches or hands on the logs that it is asked for or given.
+pub fn require_relay(context: &mut Context, holders: &[Peer]) -> Option<ConnectionId> {
+    let mut sites = Vec::new();
+    for (_, address) in holders.iter().take(REPLICA_COUNT) {
+        let address =
+            address.filter(|address| context.links.dial_failures.contains_key(address))?;
+        sites.extend(context.directory.find_site_at(address));
+    }
+    let links =
+        (context.links).find_links(|_, peer| is_shore_node(peer) && sites.contains(&peer.site));
+    let connection = links
+        .into_iter()
+        .find(|link| is_dialled(*link) && shares_directory(context, *link))?;
+    context.links.keep_link(connection);
+    Some(connection)
 }
 
 /// Whether the peer on `connection` is one that [`require_holder`] chooses from.

@@ -62,10 +62,7 @@ fn add_incident_exports(
     exports: &mut Vec<Export>,
 ) -> Result<()> {
     let is_console = context.identity.role == Role::Console;
-    let vessels = Vec::from_iter(
-        (context.vessel_names.iter()).filter(|name| !is_console || incident.sites.contains(*name)),
-    );
-    if vessels.is_empty() && context.rules.pack().get_responses().is_empty() {
+    if context.vessel_names.is_empty() && context.rules.pack().get_responses().is_empty() {
         return Ok(());
     }
     let mut alerts = connection
@@ -124,11 +121,22 @@ fn add_incident_exports(
         if let Some(duration_ms) = find_block_duration_ms(context, &alerts, &annotation) {
             add_export(Audience::Fleet, duration_ms, vec![payload.clone()]);
         }
-        for &name in (vessels.iter()).filter(|name| annotation.vessel.as_ref() != Some(**name)) {
-            let payloads = match is_console {
-                true => anchor_annotation(&alerts, incident, name, &annotation, &payload)?,
-                false => vec![vec![payload.clone()]],
+        // A mute covers its entity on every vessel, whichever incident it was made from.
+        let is_mute = matches!(annotation.action, Action::Mute { .. });
+        let entity_site = incident.entity.get("hmesh.site");
+        let vessels = context.vessel_names.iter();
+        for name in vessels.filter(|name| annotation.vessel.as_ref() != Some(*name)) {
+            let mut payloads = match (is_console, incident.sites.contains(name)) {
+                (false, _) => vec![vec![payload.clone()]],
+                (true, true) => anchor_annotation(&alerts, incident, name, &annotation, &payload)?,
+                (true, false) => Vec::new(),
             };
+            if is_mute && entity_site.is_none_or(|site| site == name) {
+                payloads.resize(payloads.len().max(1), Vec::new());
+                payloads
+                    .iter_mut()
+                    .for_each(|copies| copies.push(payload.clone()));
+            }
             let audience = Audience::Vessel(SiteId::from_name(name));
             for copies in payloads {
                 add_export(audience, context.retention_ms, copies);

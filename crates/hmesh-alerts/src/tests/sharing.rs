@@ -187,16 +187,19 @@ impl ResponseLogs for RecordingLogs {
 }
 
 #[tokio::test]
-async fn a_note_reaches_a_vessel_that_is_in_the_incident_but_in_no_stored_verdict() {
+async fn a_note_reaches_a_vessel_that_is_in_no_stored_verdict_and_a_mute_reaches_every_vessel() {
     let (_directory, server) = TestServer::start_console().await;
     submit_alert(&server.store, 0, build_alert("ops", 1));
     server.get_incident(1).await;
     let console = issue_identity("office", Role::Console);
     let note = build_shared(&console, "", json!({"action": "add_note", "text": "seen"}));
-    let payload = note.payload.clone();
+    let mute = build_shared(&console, "", build_mute());
+    let payloads = [note.payload.clone(), mute.payload.clone()];
     let update = server.store.write(move |transaction| {
         use crate::store::columns::{Document, get_document};
-        crate::store::annotation_updates::insert_annotation(transaction, &payload, false)?;
+        for payload in payloads {
+            crate::store::annotation_updates::insert_annotation(transaction, &payload, false)?;
+        }
         let mut incident: crate::incident::Incident =
             transaction.query_row("SELECT document FROM incidents", [], get_document)?;
         incident.sites.insert("vessel-02".to_owned());
@@ -204,12 +207,23 @@ async fn a_note_reaches_a_vessel_that_is_in_the_incident_but_in_no_stored_verdic
     });
     update.await.unwrap();
     let (logs, mut context) = (RecordingLogs::default(), build_context(console));
-    context.vessel_names = vec!["vessel-02".to_owned()];
+    context.vessel_names = vec!["vessel-02".to_owned(), "vessel-03".to_owned()];
     let mut progress = SharingProgress::default();
     (progress
         .share_annotations(&server.store, &logs, context)
         .await)
         .unwrap();
-    let audience = Audience::Vessel(SiteId::from_name("vessel-02"));
-    assert_eq!(*logs.0.lock().unwrap(), [(audience, note.payload.clone())]);
+    let expected = [
+        ("vessel-02", &note),
+        ("vessel-02", &mute),
+        ("vessel-03", &mute),
+    ]
+    .map(|(name, shared)| {
+        (
+            Audience::Vessel(SiteId::from_name(name)),
+            shared.payload.clone(),
+        )
+    });
+    let shared = std::collections::BTreeSet::from_iter(logs.0.into_inner().unwrap());
+    assert_eq!(shared, expected.into());
 }

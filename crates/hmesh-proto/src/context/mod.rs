@@ -96,6 +96,10 @@ pub struct Context {
     pub unix_ms: i64,
     /// How far `unix_ms` is ahead of the median of this process's and its peers' clocks.
     pub clock_error_ms: i64,
+    /// The time of most peers' clocks, less the uptime. `None` until this process has had two peers.
+    pub fleet_offset_ms: Option<i64>,
+    /// Whether a console subscribes to this site's verdicts here.
+    pub has_verdict_subscriber: bool,
     pub last_id: u64,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
@@ -144,6 +148,8 @@ impl Context {
             clock_ms: 0,
             unix_ms: now.unix_ms,
             clock_error_ms: 0,
+            fleet_offset_ms: None,
+            has_verdict_subscriber: false,
             last_id: 0,
             counters: Counters::default(),
             outputs: VecDeque::new(),
@@ -194,9 +200,11 @@ impl Context {
         identity.expires_ms < self.unix_ms
     }
 
-    /// Returns the time of most peers' clocks.
+    /// Returns the time of most peers' clocks. A step of this process's clock does not change it.
     pub fn get_fleet_time_ms(&self) -> i64 {
-        self.unix_ms.saturating_sub(self.clock_error_ms)
+        (self.fleet_offset_ms).map_or(self.unix_ms, |offset_ms| {
+            offset_ms.saturating_add(self.clock.get_uptime_ms())
+        })
     }
 
     /// Whether peers must refuse this process, because its certificate has expired or is revoked.
@@ -228,7 +236,7 @@ impl Context {
         };
         let filter = TreeFilter {
             extent: self.logs.history.extent.max(lowest_extent),
-            needs_verdicts: self.config.has_outputs,
+            needs_verdicts: self.config.has_outputs || self.has_verdict_subscriber,
         };
         if let Some(link) = self.links.get_mut(connection)
             && std::mem::replace(&mut link.announced_filter, filter) != filter

@@ -102,7 +102,7 @@ pub struct Control {
     published: Option<(i64, LogId)>,
     /// The packs whose renames it inherits.
     missed_packs: Vec<LogId>,
-    /// Whether any peer has sent its hash.
+    /// Whether a linked peer has sent its hash.
     has_peer_hash: bool,
     has_newest_pack: bool,
     /// Whether this process has, since its start, fetched all records of a peer, or has no peer.
@@ -541,9 +541,9 @@ impl Control {
         self.history_knowledge.record_synchronized_peers(context);
         let has_differing_peer = self.transfers.reconcile_transfers(context, is_gateway);
         if !self.has_compared_records {
-            self.has_peer_hash |= !context
-                .links
-                .find_links(|link, _| link.control_hash.is_some())
+            // A peer that has turned out to be revoked has no link, and may have lacked later records.
+            self.has_peer_hash = !(context.links)
+                .find_links(|link, _| link.control_hash.is_some() || link.has_sent_all_records)
                 .is_empty();
             if !has_differing_peer {
                 self.check_newest_pack(context);

@@ -15,7 +15,7 @@ use super::{HeldRecord, MAX_URGENT_BYTES, Records};
 use crate::context::Context;
 use crate::encoding::compute_hash;
 use crate::fleet::directory::is_shore_node;
-use crate::log::{Coverage, LogId, Piece, Position, Stream};
+use crate::log::{Coverage, LogId, Piece, Position, Stream, is_response_log};
 
 /// This many positions fit the size limit of a node's record.
 const POSITIONS_PER_RECORD: usize = 256;
@@ -104,6 +104,7 @@ fn may_retain(revocations: &[Revocation], key: PublicKey, log: LogId) -> bool {
 
 /// Adds to `coverages` what the key's site, or a shore node as its mirror, has retained.
 fn add_retained_history<'a>(
+    records: &Records,
     revocations: &[Revocation],
     valid_records: impl Iterator<Item = &'a HeldRecord>,
     coverages: &mut BTreeMap<PublicKey, Coverage>,
@@ -118,8 +119,15 @@ fn add_retained_history<'a>(
         } = command
             && let Some(coverage) = coverages.get_mut(public_key)
         {
+            // The scope of a response log is not its origin's site.
+            let is_own_site = revocations.iter().any(|revocation| {
+                revocation.key == *public_key
+                    && matches!(records[&revocation.log].command, ControlCommand::RevokeKeepingHistory { site, .. } if site == signer.site)
+            });
             for end in retained {
-                let is_holder = signer.site == end.log.site || signer.uplink == Uplink::Terrestrial;
+                let is_holder = signer.site == end.log.site
+                    || signer.uplink == Uplink::Terrestrial
+                    || is_own_site && is_response_log(end.log);
                 if is_holder && may_retain(revocations, *public_key, end.log) {
                     coverage.insert(end.log, 0..end.sequence);
                 }
@@ -145,7 +153,7 @@ pub fn update_revocations(records: &Records, trust: &mut Trust) {
     let mut coverages = collect_retained(&revocations);
     trust.revocations = coverages.clone();
     let valid_records = iter_valid_records(records, trust).map(|(_, record)| record);
-    add_retained_history(&revocations, valid_records, &mut coverages);
+    add_retained_history(records, &revocations, valid_records, &mut coverages);
     trust.revocations = coverages;
     let voided_keys: BTreeSet<_> = (revocations.iter())
         .filter(|revocation| {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::revocation::iter_valid_records;
 use super::{Control, ControlCommand};
 use crate::context::Context;
+use crate::log::Position;
 
 /// What an operator's command needs to know of its server.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,12 @@ pub struct ControlStatus {
     /// `None` from a release without renewals.
     #[serde(default)]
     pub retirements: Option<Retirements>,
+    /// The site and the expiry of each valid renewal.
+    #[serde(default)]
+    pub renewals: BTreeSet<(String, i64)>,
+    /// The site and the expiry of each renewal that a revocation has voided.
+    #[serde(default)]
+    pub voided_renewals: BTreeSet<(String, i64)>,
 }
 
 /// What operators have retired.
@@ -67,7 +74,27 @@ impl Control {
             Role::Node => !reaches_other_sites || context.membership.view.get_minority().is_some(),
             _ => peers.is_empty(),
         };
+        let list_renewals = |is_voided: bool| {
+            let records = self
+                .records
+                .iter()
+                .filter_map(|(&log, record)| match &record.command {
+                    ControlCommand::Renew(renewal) => Some((log, renewal)),
+                    _ => None,
+                });
+            records
+                .filter(|&(log, _)| {
+                    context
+                        .logs
+                        .is_invalid_or_revoked(Position { log, sequence: 0 })
+                        == is_voided
+                })
+                .map(|(_, renewal)| (renewal.site_name.clone(), renewal.expires_ms))
+                .collect()
+        };
         ControlStatus {
+            renewals: list_renewals(false),
+            voided_renewals: list_renewals(true),
             is_cut_off,
             synchronized_peer_count: peers.len(),
             clock_error_ms: context.clock_error_ms,

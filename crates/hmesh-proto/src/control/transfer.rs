@@ -19,6 +19,8 @@ use crate::wire::{BundleId, ControlMessage, Message, Priority};
 
 /// Another peer is asked after this long without a fragment.
 const PROGRESS_TIMEOUT_MS: i64 = 10_000;
+/// If another peer has new records, it is asked after this long without a first fragment, except by satellite.
+const FIRST_FRAGMENT_TIMEOUT_MS: i64 = 1000;
 /// The time in which a bundle spreads ashore from the mirror that received it.
 const RETRY_INTERVAL_MS: i64 = 3000;
 /// Bounds the memory, and the size of a request, that one peer's refused records can cause.
@@ -30,6 +32,7 @@ struct Request {
     peer_hash: Option<u64>,
     omits_packs: bool,
     progress_ms: i64,
+    has_fragment: bool,
 }
 
 #[derive(Default)]
@@ -63,6 +66,10 @@ pub struct Transfers {
     /// The records that each peer has sent without effect. A request lists them as held, so that they
     /// do not fill every bundle. They are kept by peer, because a peer can forge a record's id.
     skipped_logs: BTreeMap<ConnectionId, BTreeSet<LogId>>,
+    /// The hash of each peer when it last equalled this process's. Until it changes, the peer has nothing new.
+    matched_hashes: BTreeMap<ConnectionId, u64>,
+    /// The peers that have left their last request unanswered. They are asked last.
+    unresponsive: BTreeSet<ConnectionId>,
 }
 
 fn send_message(context: &mut Context, connection: ConnectionId, message: ControlMessage) {
@@ -204,6 +211,7 @@ impl Transfers {
         offset: usize,
         bytes: &[u8],
     ) -> Option<()> {
+        self.unresponsive.remove(&connection);
         let download = self.find_download(connection)?;
         if offset == 0 {
             let bytes = Vec::new();
@@ -213,7 +221,8 @@ impl Transfers {
             .filter(|partial| partial.id == id && partial.bytes.len() == offset)
             .filter(|_| !bytes.is_empty() && id.byte_count <= MAX_MESSAGE_BYTES)?;
         partial.bytes.extend_from_slice(bytes);
-        download.request.as_mut()?.progress_ms = context.clock_ms;
+        let request = download.request.as_mut()?;
+        (request.progress_ms, request.has_fragment) = (context.clock_ms, true);
         if partial.bytes.len() < id.byte_count {
             return None;
         }
@@ -268,20 +277,44 @@ impl Transfers {
             context.links.keep_link(*connection);
         }
         let own_hash = context.directory.control_hash;
+        for connection in (context.links).find_links(|link, _| link.control_hash == Some(own_hash))
+        {
+            self.matched_hashes.insert(connection, own_hash);
+        }
+        self.matched_hashes.retain(|connection, hash| {
+            (context.links.get(*connection)).is_some_and(|link| link.control_hash == Some(*hash))
+        });
+        (self.unresponsive).retain(|connection| context.links.get(*connection).is_some());
         let mut differing = (context.links)
             .find_links(|link, _| (link.control_hash).is_some_and(|hash| hash != own_hash));
         self.standby_hashes.retain(|connection, hash| {
             !is_gateway
                 && (context.links.get(*connection)).is_some_and(|link| link.control_hash == *hash)
         });
-        differing.retain(|connection| !self.standby_hashes.contains_key(connection));
+        differing.retain(|connection| {
+            !self.standby_hashes.contains_key(connection)
+                && !self.matched_hashes.contains_key(connection)
+        });
+        differing.sort_by_key(|connection| self.unresponsive.contains(connection));
         for index in 0..self.downloads.len() {
             let Some(request) = &self.downloads[index].request else {
                 continue;
             };
             let connection = request.connection;
             context.links.keep_link(connection);
-            if clock_ms - request.progress_ms > PROGRESS_TIMEOUT_MS
+            let is_alternative = |other: &ConnectionId| {
+                *other != connection
+                    && !self.unresponsive.contains(other)
+                    && (context.links.get(*other)).is_some_and(|link| {
+                        link.kind as usize == index && link.kind != LinkKind::Satellite
+                    })
+            };
+            let is_preempted = !request.has_fragment
+                && clock_ms - request.progress_ms > FIRST_FRAGMENT_TIMEOUT_MS
+                && differing.iter().any(is_alternative);
+            self.unresponsive.extend(is_preempted.then_some(connection));
+            if is_preempted
+                || clock_ms - request.progress_ms > PROGRESS_TIMEOUT_MS
                 || !context.links.is_active(connection)
                 || !differing.contains(&connection)
             {
@@ -311,6 +344,7 @@ impl Transfers {
             connection,
             peer_hash: link.control_hash,
             progress_ms: context.clock_ms,
+            has_fragment: false,
         });
         let mut held = context.logs.select_covered(FLEET_SCOPE, |_| true);
         let skipped_logs = self.skipped_logs.get(&connection).into_iter().flatten();

@@ -10,7 +10,7 @@ use crate::fleet::summaries::SummaryServer;
 use crate::link::{get_site_keys, is_dialled};
 use crate::routing::{
     choose_link, find_mirrors, get_role_index, is_delegate, rank_holders, require_holder,
-    require_peer_link,
+    require_peer_link, require_relay,
 };
 use crate::site::replication::{Inbound, Replicator};
 use crate::wire::{Priority, Purpose};
@@ -24,6 +24,9 @@ pub fn reconcile_replicas(
     replicator: &mut Replicator,
     feed_server: &SummaryServer,
 ) {
+    context.has_verdict_subscriber = (replicator
+        .iter_outbound(get_site_keys(context.identity.site)))
+    .any(|(_, outbound)| outbound.purpose == Purpose::Verdicts);
     let is_delegate = is_delegate(context);
     let sites = if is_delegate {
         context.directory.list_sites()
@@ -56,7 +59,9 @@ fn require_upload(context: &mut Context, replicator: &mut Replicator) {
     if role_index < mirrors.len() {
         mirrors.rotate_left(role_index);
         require_peer_link(context, mirrors[0]);
-        if let Some(connection) = choose_link(context, mirrors) {
+        if let Some(connection) =
+            choose_link(context, mirrors.clone()).or_else(|| require_relay(context, &mirrors))
+        {
             replicator.require_subscription(context, (site, connection), Purpose::Mirror);
         }
     }
@@ -148,8 +153,13 @@ fn reconcile_mirror(
 pub fn reconcile_console(context: &mut Context, replicator: &mut Replicator) {
     for site in context.directory.list_sites() {
         let mut holders = rank_holders(context, site);
-        for _ in 0..CONSOLE_HOLDER_COUNT {
+        for index in 0..CONSOLE_HOLDER_COUNT {
             let Some(connection) = choose_link(context, holders.clone()) else {
+                if index == 0
+                    && let Some(relay) = require_relay(context, &holders)
+                {
+                    replicator.require_subscription(context, (site, relay), Purpose::Verdicts);
+                }
                 break;
             };
             replicator.require_subscription(context, (site, connection), Purpose::Verdicts);

@@ -321,7 +321,8 @@ impl Mesh {
             }
             _ => None,
         };
-        let issued_at_ms = (min_issue_ms.unwrap_or(i64::MIN)).max(self.context.get_fleet_time_ms());
+        let issued_at_ms =
+            (min_issue_ms.unwrap_or(i64::MIN)).max(now.unix_ms - self.context.clock_error_ms);
         let record = crate::sign_control(&self.context.credentials, issued_at_ms, command);
         self.submit_control(now, &record)
     }

@@ -95,6 +95,11 @@ impl Mesh {
         )
     }
 
+    /// Returns the time, as of the last input, by which blocks end.
+    pub fn get_fleet_time_ms(&self) -> i64 {
+        self.context.get_fleet_time_ms()
+    }
+
     /// Returns the retention period.
     pub fn get_retention_ms(&self) -> i64 {
         self.context.config.get_retention_ms()

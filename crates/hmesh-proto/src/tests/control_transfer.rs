@@ -151,3 +151,31 @@ fn a_vessel_s_block_leaves_at_once_after_the_failure_of_the_mirror_that_fetched_
         });
     });
 }
+
+#[test]
+fn a_peer_that_answers_no_request_delays_no_command_of_another() {
+    for announces_records in [false, true] {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        for silent in 1..3 {
+            fleet.add_filter(silent, move |_, payload| {
+                !matches!(
+                    payload,
+                    Payload::Message(Message::Control(_) | Message::StateHashes { .. })
+                )
+            });
+        }
+        let record = sign_block(&OPERATOR, fleet.now.unix_ms, 1);
+        submit_record(&mut fleet, 0, &record);
+        if announces_records {
+            let sites = fleet.get_mesh(0).context.directory.announced_hashes.1;
+            let hashes = Message::StateHashes { control: 1, sites }.encode();
+            fleet.inject_payload(1, 0, Payload::Bytes(hashes));
+        }
+        fleet.run_for(1000);
+        fleet.hosts[2].filters.clear();
+        let record = sign_block(&OPERATOR, fleet.now.unix_ms, 2);
+        let position = submit_record(&mut fleet, 2, &record);
+        fleet.network.cut_pair = Some([2, fleet.console]);
+        fleet.run_until(TIMELY_MS, |fleet| has_record(fleet, 0, position));
+    }
+}

@@ -661,3 +661,26 @@ fn nodes_become_ready_after_the_root_of_their_port_has_expired() {
     fleet.run_for(CONNECTION_MS);
     expect_timely_alerts(&mut fleet, &[1, 2, 3]);
 }
+
+#[test]
+fn a_console_or_a_plant_that_reaches_only_a_seed_that_is_no_server_gets_and_delivers_alerts() {
+    for is_console in [true, false] {
+        let mut fleet = Fleet::create_with_leaves(&[("port", 5), ("plant", 2)]);
+        (5..7).for_each(|host| fleet.hosts[host].interface.is_open = false);
+        fleet.start_hosts();
+        fleet.run_for(REPAIR_MS);
+        let blocked = if is_console {
+            vec![fleet.console]
+        } else {
+            vec![5, 6]
+        };
+        fleet.network.cut_groups = [(0..4).collect(), blocked.into_iter().collect()];
+        fleet.run_for(REPAIR_MS);
+        for (name, hosts) in [("port", [0, 1]), ("plant", [5, 6]), ("both", [0, 5])] {
+            let key = build_key(SMALL_RULE, name);
+            fleet.submit_events(hosts[0], &key, 0..2);
+            fleet.submit_events(hosts[1], &key, 2..3);
+            fleet.expect_alert(&key, 45_000);
+        }
+    }
+}

@@ -659,3 +659,47 @@ fn retuning_a_rule_keeps_the_blocks_whose_proofs_meet_it_under_their_alerts_ids(
         alert_ids.extend(ids);
     }
 }
+
+#[test]
+fn a_cut_off_vessel_retains_the_annotations_of_its_revoked_node() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 3)]);
+    let (revoked, audience) = (3, Audience::Vessel(fleet.get_identity(3).site));
+    fleet.network.isolated = [1, 2, 3].into();
+    fleet.apply_input(revoked, |mesh, now| {
+        mesh.share_annotation(now, audience, i64::MAX, vec![7])
+    });
+    fleet.run_for(TIMELY_MS);
+    fleet.stop_host(revoked);
+    let command = build_revocation(fleet.get_identity(revoked), true);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    for host in [1, fleet.console] {
+        assert_eq!(list_payloads(&mut fleet, host), [7], "host {host}");
+    }
+}
+
+#[test]
+fn a_step_of_a_node_s_clock_or_of_its_two_neighbours_does_not_change_the_time_of_its_blocks() {
+    for (is_own_step, is_cut_off) in [(true, false), (true, true), (false, false)] {
+        let (mut fleet, leaf) = (Fleet::start_with_leaves(&[("port", 8)]), 7);
+        fleet.run_for(REPAIR_MS);
+        let neighbours = Vec::from_iter(
+            (0..leaf).filter(|host| !fleet.network.find_endpoints(leaf, *host).is_empty()),
+        );
+        assert_eq!(neighbours.len(), 2);
+        for host in if is_own_step { vec![leaf] } else { neighbours } {
+            fleet.hosts[host].clock_offset_ms = 5 * HOUR_MS;
+        }
+        for step in 0..3000 {
+            fleet
+                .network
+                .isolated
+                .extend((is_cut_off && step == 500).then_some(leaf));
+            fleet.run_for(10);
+            let error_ms = fleet.get_mesh(leaf).get_fleet_time_ms() - fleet.now.unix_ms;
+            assert!(error_ms.abs() < TIMELY_MS, "{error_ms} ms at step {step}");
+        }
+    }
+}

@@ -6,7 +6,7 @@ use super::has_responding_rule;
 use crate::context::Context;
 use crate::link::is_dialled;
 use crate::log::{RESPONSE_SCOPE, toggle_vessel_scope};
-use crate::routing::{get_role_index, is_delegate, require_holder};
+use crate::routing::{get_role_index, is_delegate, rank_holders, require_holder, require_relay};
 use crate::site::replication::Replicator;
 use crate::wire::Purpose;
 
@@ -39,7 +39,9 @@ pub fn reconcile_response_subscriptions(
     if needs_fleet_scope && is_delegate(context) && get_role_index(context) == 0 {
         for site in context.directory.live_shore_sites.clone() {
             if !context.is_own_site(site) {
-                keys.extend(require_holder(context, site).map(|link| (RESPONSE_SCOPE, link)));
+                let link = require_holder(context, site)
+                    .or_else(|| require_relay(context, &rank_holders(context, site)));
+                keys.extend(link.map(|link| (RESPONSE_SCOPE, link)));
             }
         }
     }

@@ -36,6 +36,8 @@ pub struct PeerClocks {
     peer_offsets_ms: BTreeMap<ConnectionId, i64>,
     /// For each link, the offset of the peer's wall clock.
     peer_wall_offsets_ms: BTreeMap<ConnectionId, i64>,
+    /// The last median, once two peers have entered one.
+    voted_offset_ms: Option<i64>,
     reported_offsets_ms: (i64, Option<i64>),
     stored: StoredClock,
 }
@@ -75,6 +77,7 @@ impl PeerClocks {
             steady_since_ms: uptime_ms - steady_ms,
             peer_offsets_ms: BTreeMap::new(),
             peer_wall_offsets_ms: BTreeMap::new(),
+            voted_offset_ms: None,
             reported_offsets_ms: (wall_offset_ms, confirmed_offset_ms),
             stored,
         };
@@ -114,7 +117,8 @@ impl PeerClocks {
         self.update_clock_error(context);
     }
 
-    /// Compares this process's wall clock with the lower median of it and those of its peers.
+    /// Compares this process's wall clock with the lower median of it, those of its peers, and the last median.
+    /// So neither a step of two neighbours' clocks nor the loss of all peers advances the fleet's time.
     fn update_clock_error(&mut self, context: &mut Context) {
         let wall_offset_ms = context.unix_ms - context.clock.get_uptime_ms();
         (self.peer_wall_offsets_ms)
@@ -131,9 +135,15 @@ impl PeerClocks {
         let mut offsets_ms = Vec::from_iter(peer_offsets_ms.into_values());
         context.logs.history.peer_clock_ms = (offsets_ms.iter().max())
             .map(|offset_ms| offset_ms.saturating_add(context.clock.get_uptime_ms()));
+        let has_vote = offsets_ms.len() >= 2 || self.voted_offset_ms.is_some();
+        offsets_ms.extend(self.voted_offset_ms);
         let median_index = offsets_ms.len() / 2;
         offsets_ms.push(wall_offset_ms);
         let median_ms = *offsets_ms.select_nth_unstable(median_index).1;
+        if has_vote && median_index > 0 {
+            self.voted_offset_ms = Some(median_ms);
+        }
+        context.fleet_offset_ms = has_vote.then_some(median_ms);
         context.clock_error_ms = wall_offset_ms.saturating_sub(median_ms);
         context.logs.history.consensus_clock_ms = (self.find_two_site_offset_ms(context))
             .map(|offset_ms| offset_ms.min(median_ms))

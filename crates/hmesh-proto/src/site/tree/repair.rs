@@ -227,7 +227,8 @@ impl Tree {
                         context.links.send(connection, Message::Site(request));
                     }
                 }
-                if !context.is_leaf() || context.lists_verdicts() {
+                if !context.is_leaf() || context.lists_verdicts() || context.has_verdict_subscriber
+                {
                     (context.links).send(connection, Message::Site(SiteMessage::RequestSummary));
                 }
             }

@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use super::parameters::Parameters;
 use super::routes::wait_for_fleet_records;
-use crate::driver::{MeshHandle, RETRY_INTERVAL, get_unix_ms};
+use crate::driver::{MeshHandle, RETRY_INTERVAL};
 
 /// The paths that a firewall's token may read.
 pub const FIREWALL_PATHS: [&str; 3] = ["/v1/blocks", "/v1/decisions", "/v1/decisions/stream"];
@@ -60,7 +60,7 @@ fn build_table(snapshot: BlockSnapshot) -> BlockTable {
 impl Blocks {
     /// Returns the time of most peers' clocks.
     fn get_unix_ms(&self) -> i64 {
-        get_unix_ms() - self.mesh.run_query(|mesh| mesh.get_clock_error_ms())
+        self.mesh.run_query(|mesh| mesh.get_fleet_time_ms())
     }
 
     async fn read_snapshot(&self) -> Result<BlockSnapshot, ApiError> {
