@@ -703,3 +703,25 @@ fn a_step_of_a_node_s_clock_or_of_its_two_neighbours_does_not_change_the_time_of
         }
     }
 }
+
+#[test]
+fn a_block_outlasts_the_revocation_of_its_decider() {
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 2)]);
+    for index in 0..12 {
+        submit_failures(&mut fleet, &[0, 1], &format!("198.18.0.{index}"));
+    }
+    fleet.run_for(30_000);
+    let revoked = fleet.get_identity(2).clone();
+    let mut logs = fleet.get_mesh(0).context.logs.held.iter_logs();
+    assert!(logs.any(|log| log.origin == revoked.node && log.stream == Stream::Verdict));
+    drop(logs);
+    fleet.stop_host(2);
+    fleet
+        .submit_command(0, build_revocation(&revoked, true))
+        .unwrap();
+    fleet.run_for(TIMELY_MS);
+    for host in [0, 3, fleet.console] {
+        assert_eq!(list_blocked(&mut fleet, host).len(), 12, "host {host}");
+    }
+}

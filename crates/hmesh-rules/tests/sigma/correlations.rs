@@ -453,7 +453,7 @@ fn a_line_of_never_block_that_cannot_work_is_refused_unless_it_is_published() {
         "*.example.com",
         "root # the administrator",
     ] {
-        let error = RulePack::compile(&build_sources(line)).err().expect(line);
+        let error = RulePack::compile(&build_sources(line)).expect_err(line);
         assert!(error.to_string().contains("never_block.txt:2"), "{error}");
         assert!(RulePack::compile_published(&build_sources(line)).is_ok());
     }

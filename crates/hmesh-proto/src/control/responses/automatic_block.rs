@@ -8,6 +8,7 @@ use hmesh_verdict::{Verdict, VerdictHeader};
 use crate::context::Context;
 use crate::control::blocks::{BlockList, BlockRecord, MAX_DURATION_DAYS, canonicalize_block_value};
 use crate::encoding::compute_hash;
+use crate::log::{Coverage, Stream};
 use crate::timing::DAY_MS;
 
 /// The field that a site-local entity has in addition to its rule's `group-by`.
@@ -67,11 +68,15 @@ pub fn derive_block(context: &mut Context, verdict: &[u8]) -> Option<BlockRecord
     );
     decoded.body.score = rule.threshold();
     decoded.replace_rule(rule.clone());
-    let alert = decoded
-        .verify(&mut context.logs.trust)
-        .ok()?
-        .build_alert(true);
-    if !alert.verified || alert.revoked || alert.finding {
+    let trust = &mut context.logs.trust;
+    let checked = decoded.verify(trust).ok()?;
+    // A retained verdict keeps its episode from being decided again, so its block stays.
+    let is_decider_void = trust.is_revoked(&checked.decider)
+        && !(trust.revocations.values().flat_map(Coverage::iter_logs))
+            .any(|log| log.origin == checked.decider.node && log.stream == Stream::Verdict);
+    let has_revoked_source = (checked.facts.iter()).any(|proven| trust.is_revoked(&proven.origin));
+    let alert = checked.build_alert(true);
+    if !alert.verified || alert.finding || is_decider_void || has_revoked_source {
         return None;
     }
     let (field, value) = (

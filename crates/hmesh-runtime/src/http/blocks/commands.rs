@@ -178,7 +178,8 @@ fn describe_commands(
         if let Some(value) = exempt_values.first() {
             // The pack lifts the block, so it can remain in force only under another pack.
             let other_sites = sites.iter().filter(|site| {
-                site.has_record(record) && site.report.rule_version.as_deref() != Some(rule_version)
+                site.records.has_record(record)
+                    && site.report.rule_version.as_deref() != Some(rule_version)
             });
             let delivery = Delivery::new(other_sites, record);
             commands.push(describe(
