@@ -19,8 +19,33 @@ The gateway ends that subscription while the daily budget is used, which needs n
 
 ## Anchors
 
-An annotation names one alert of its incident, and the vessel has only the alerts that involve it. If it lacks that one, the console sends a copy that names the earliest which it has.
+An annotation names one alert of its incident, and the vessel has only some of those alerts. The console sends one copy, which names the vessel's latest alert up to the original one.
 A copy with any anchor counts as sent, so a late alert repeats nothing. When a vessel joins an incident later, it gets the earlier notes too.
+
+One anchor is not enough. The vessel's alerts can form several incidents (V101), and the console stores one verdict of an episode, so it cannot know which alerts a vessel has (V49).
+
+| option | objection, by reasoning |
+| --- | --- |
+| a copy for each alert, or for each rule's last alert, which was the first fix of V49 | annotations times alerts entries; release 0.3.3 lists and reports each copy |
+| address a copy by entity and window | the window grows, so every copy is sent again; it needs a new index on board, and a migration |
+| **one copy, and `group_alerts` annotations that list the alerts which the vessel may have** | one entry for each new alert of an annotated incident, and one for 16 earlier ones. An incident with one such alert needs none |
+
+On board, an annotation of any alert of a group applies to the incidents of all. The links share the table `closed_alerts`, so the schema is unchanged. Release 0.3.3 ignores them.
+A mute needs no anchor, because it applies by entity, so it goes to every vessel (V82).
+
+## Derived states
+
+A reopening depends on alerts and events that the vessel lacks (V103). Whenever the console's state is not the last one that a user set, it shares that state too.
+
+| option | objection, by reasoning |
+| --- | --- |
+| share the `reopen` annotations | they exist only for new activity, are dated by each console's clock, and mean nothing to release 0.3.3 |
+| store each change of the derived state, dated now | a refill passes through wrong states, and each would override the crew's close |
+| **a `set_state` by `hmesh`, 1 ms after the last state, with the times of the last state and mute as its `basis`** | it is not withdrawn if the console closes the incident again without a newer state or mute |
+
+The payload is a function of the store, so two consoles and a restart share nothing twice. A vessel applies it until a later state or mute, and release 0.3.3 as a plain change of state.
+
+The convergence test found that concurrent actions with the same time were ordered by id, which differs between copies. They are now ordered by their effect.
 
 ## Trust
 

@@ -93,9 +93,43 @@ pub enum Action {
     Reopen {
         reason: String,
     },
+    /// On a vessel: `alert_ids` are in one incident ashore with the alerts of the other such annotations that
+    /// have the same `alert_id`, which names the group. The annotations of each apply to the incidents of all.
+    GroupAlerts {
+        alert_ids: BTreeSet<String>,
+    },
+    /// On a vessel: a console has derived `state` and the `reason` of a reopening from `basis`. It holds until
+    /// a later state or mute.
+    InheritState {
+        state: IncidentState,
+        reason: Option<String>,
+        basis: StateBasis,
+    },
     /// An action of a later release. It is stored, and has no effect.
     #[serde(other)]
     Unknown,
+}
+
+/// Summarizes the annotations from which a state was derived. Of two results, the greater basis is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StateBasis {
+    pub last_state_time: Option<Timestamp>,
+    pub last_mute_time: Option<Timestamp>,
+    /// The number of [`Action::SetState`]. A merge of incidents can add earlier ones.
+    pub state_count: usize,
+}
+
+impl StateBasis {
+    /// `annotations` are those of an incident, and `mutes` those of its entity. Both have the oldest first.
+    pub fn from_annotations(annotations: &[Annotation], mutes: &[Annotation]) -> Self {
+        let mut states = (annotations.iter())
+            .filter(|annotation| matches!(annotation.action, Action::SetState { .. }));
+        Self {
+            state_count: states.clone().count(),
+            last_state_time: states.next_back().map(|state| state.time),
+            last_mute_time: mutes.last().map(|mute| mute.time),
+        }
+    }
 }
 
 /// What an incident held when it was closed. Anything else reopens it.

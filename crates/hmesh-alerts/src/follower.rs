@@ -219,8 +219,10 @@ pub async fn update_incidents(
         }
         let rules = rules.clone();
         let update = store.write(move |transaction| {
+            let mut ids = Vec::new();
             for (id, answers) in batch {
                 if let Some(incident) = incidents::find_incident(transaction, id)? {
+                    ids.push(incident.id);
                     incident_updates::update_incident(transaction, &incident, |incident| {
                         for (site, evidence) in answers {
                             incident.add_successes(&site, &evidence, &rules);
@@ -232,10 +234,9 @@ pub async fn update_incidents(
                     })?;
                 }
             }
-            Ok(())
+            Ok(ids)
         });
-        update.await?;
-        store.advance_revision();
+        store.record_followed_incidents(update.await?);
     }
     Ok(answered)
 }

@@ -7,4 +7,5 @@
 
 An annotation was sent only under an alert whose stored evidence named the vessel, and a console stores an episode's first verdict.
 
-Without such an alert, it is now sent under each rule's alert at the vessel's last event. A node stores one of those copies.
+The console now sends it under an alert that the vessel may have, and links all such alerts: see [notes on board](../../design/notes-on-board.md#anchors).
+It also scans an incident again when the follower adds a site, so a note that precedes the vessel's events arrives too.

@@ -8,3 +8,4 @@
 After an unmute from an incident ashore, a vessel kept the mute, and its outputs stayed silent. A mute from such an incident did not apply on board.
 
 Mutes apply by entity, but were shared by incident. A console now sends each to every vessel, or for a site-local entity to that site.
+That includes a mute whose incident a refilled console no longer has. A vessel's outputs report only the mutes of entities that it has an incident of.

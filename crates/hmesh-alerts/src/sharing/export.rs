@@ -1,16 +1,20 @@
 //! Finds the stored annotations that a vessel or the automatic blocks need.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hmesh_api::Audience;
 use hmesh_identity::{Role, SiteId};
 use hmesh_verdict::alert::Alert;
-use rusqlite::{Connection, Result};
+use rusqlite::{Connection, Result, params};
 
 use super::SharingContext;
+use super::derived_state::find_derived_state;
+use super::vessel_alerts::VesselAlerts;
 use crate::annotation::{Action, Annotation};
 use crate::incident::Incident;
-use crate::store::annotations::{compute_id, list_entity_mutes};
+use crate::mesh_view::SITE_FIELD;
+use crate::store::annotations::{compute_id, list_entity_mutes, list_payloads};
 use crate::store::columns::{Json, decompress_bytes, get_document};
 use crate::store::{StoredAlert, annotation_signers};
 
@@ -19,8 +23,9 @@ pub struct Export {
     pub audience: Audience,
     pub expires_at_ms: i64,
     pub payload: Vec<u8>,
-    /// The ids of `payload` and of its copies with other anchors. One of them is enough.
-    pub ids: Vec<[u8; 16]>,
+    /// The ids of `payload` and of its copies with other anchors. One of them is enough. The first is the
+    /// same for every choice of the anchor.
+    pub ids: Arc<[[u8; 16]]>,
     /// Whether another process made it, and normally shares it.
     pub is_foreign: bool,
 }
@@ -29,11 +34,30 @@ pub struct Export {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Cursor(i64, i64);
 
-/// Returns the exports of the annotations and incidents that have changed since `cursor`, and the next cursor.
+/// Selects the annotated incidents that have changed since the cursor `?1`, `?2`, or whose ids are in `?3`.
+const SELECT_CHANGED_INCIDENTS: &str = "
+    WITH added AS (SELECT incident, alert_id, muted_entity FROM annotations WHERE rowid > ?1)
+    SELECT document FROM incidents WHERE id IN (
+        SELECT incident FROM added UNION
+        SELECT alerts.incident FROM added CROSS JOIN closed_alerts ON anchor_id = added.alert_id
+        CROSS JOIN alerts ON id = closed_alerts.alert_id UNION
+        SELECT id FROM added CROSS JOIN incidents ON entity = muted_entity UNION
+        SELECT id FROM incidents WHERE ?1 > 0 AND last_sequence > ?2 UNION
+        SELECT value FROM json_each(?3)
+    ) AND (
+        EXISTS (SELECT 1 FROM annotations WHERE incident = incidents.id)
+        OR EXISTS (SELECT 1 FROM annotations WHERE muted_entity = entity)
+        OR EXISTS (SELECT 1 FROM alerts CROSS JOIN closed_alerts ON alert_id = alerts.id
+                   WHERE incident = incidents.id)
+    )";
+
+/// Returns the exports of what has changed since `cursor` and of the incidents with `changed_ids`, and the
+/// next cursor.
 pub fn list_exports(
     connection: &Connection,
     context: &SharingContext,
     cursor: Cursor,
+    changed_ids: BTreeSet<i64>,
 ) -> Result<(Vec<Export>, Cursor)> {
     let next_cursor = connection
         .prepare_cached(
@@ -41,109 +65,189 @@ pub fn list_exports(
                     (SELECT ifnull(max(last_sequence), 0) FROM incidents)",
         )?
         .query_row([], |row| Ok(Cursor(row.get(0)?, row.get(1)?)))?;
-    let mut select = connection.prepare_cached(
-        "SELECT document FROM incidents WHERE id IN (
-             SELECT incident FROM annotations WHERE rowid > ?1 UNION
-             SELECT incidents.id FROM incidents CROSS JOIN annotations ON incident = incidents.id
-             WHERE last_sequence > ?2)",
-    )?;
-    let mut exports = Vec::new();
-    for incident in select.query_map([cursor.0, cursor.1], get_document::<Incident>)? {
-        add_incident_exports(connection, context, &incident?, &mut exports)?;
+    let mut scan = Scan {
+        connection,
+        context,
+        exports: Vec::new(),
+    };
+    let mut select = connection.prepare_cached(SELECT_CHANGED_INCIDENTS)?;
+    let parameters = params![cursor.0, cursor.1, Json(changed_ids)];
+    for incident in select.query_map(parameters, get_document::<Incident>)? {
+        scan.add_incident(&incident?)?;
     }
-    exports.retain(|export| export.expires_at_ms > context.unix_ms);
-    Ok((exports, next_cursor))
+    // A mute outlasts the alerts of its incident, which a refilled console then lacks.
+    let mut select = connection.prepare_cached(
+        "SELECT document FROM annotations WHERE rowid > ? AND muted_entity NOT NULL AND incident IS NULL",
+    )?;
+    let mut rows = select.query([cursor.0])?;
+    while let Some(row) = rows.next()? {
+        let payload = decompress_bytes(row.get_ref(0)?.as_bytes()?)?;
+        scan.add_annotation(&payload, &Scope::default())?;
+    }
+    scan.exports
+        .retain(|export| export.expires_at_ms > context.unix_ms);
+    Ok((scan.exports, next_cursor))
 }
 
-fn add_incident_exports(
-    connection: &Connection,
-    context: &SharingContext,
-    incident: &Incident,
-    exports: &mut Vec<Export>,
-) -> Result<()> {
-    let is_console = context.identity.role == Role::Console;
-    if context.vessel_names.is_empty() && context.rules.pack().get_responses().is_empty() {
-        return Ok(());
-    }
-    let mut alerts = connection
-        .prepare_cached(
-            "SELECT document FROM alerts WHERE incident = ? AND withdrawn_sequence = 0",
-        )?
-        .query_map([incident.id], |row| {
-            Ok(get_document::<StoredAlert>(row)?.alert)
-        })?
-        .collect::<Result<Vec<Alert>>>()?;
-    alerts.sort_by(|left, right| (left.event_time, &left.id).cmp(&(right.event_time, &right.id)));
-    // The end of a mute must outlast the mute that it replaces.
-    let mute_end_ms = (list_entity_mutes(connection, &incident.entity)?.iter())
-        .filter_map(|mute| match mute.action {
-            Action::Mute { until, .. } => Some(until?.0),
-            _ => None,
-        })
-        .max();
-    let payloads = connection
-        .prepare_cached("SELECT document FROM annotations WHERE incident = ? ORDER BY time_ms, id")?
-        .query_map([incident.id], |row| {
-            decompress_bytes(row.get_ref(0)?.as_bytes()?)
-        })?
-        .collect::<Result<Vec<_>>>()?;
-    for payload in payloads {
-        let (id, key) = (compute_id(&payload), context.identity.public_key);
-        let is_foreign = annotation_signers::is_foreign(connection, id, key)?;
-        // A node's copy would pass for an action of its own users.
-        let annotation = serde_json::from_slice::<Annotation>(&payload).ok();
-        let Some(annotation) = annotation.filter(|_| is_console || !is_foreign) else {
-            continue;
+/// What the exports of an incident's annotations depend on.
+#[derive(Default)]
+struct Scope<'a> {
+    /// The oldest is first.
+    alerts: &'a [Alert],
+    /// On a console, the vessels that the incident involves, by name.
+    vessels: BTreeMap<&'a String, VesselAlerts<'a>>,
+    window_end_ms: i64,
+}
+
+struct Scan<'a> {
+    connection: &'a Connection,
+    context: &'a SharingContext,
+    exports: Vec<Export>,
+}
+
+impl Scan<'_> {
+    fn add_incident(&mut self, incident: &Incident) -> Result<()> {
+        let (connection, context) = (self.connection, self.context);
+        let payloads = list_payloads(connection, incident.id)?;
+        let derived_state = find_derived_state(connection, incident)?;
+        if payloads.is_empty() && derived_state.is_none() {
+            return Ok(());
+        }
+        let mut alerts = connection
+            .prepare_cached(
+                "SELECT document FROM alerts WHERE incident = ? AND withdrawn_sequence = 0",
+            )?
+            .query_map([incident.id], |row| {
+                Ok(get_document::<StoredAlert>(row)?.alert)
+            })?
+            .collect::<Result<Vec<Alert>>>()?;
+        alerts
+            .sort_by(|left, right| (left.event_time, &left.id).cmp(&(right.event_time, &right.id)));
+        let mut scope = Scope {
+            alerts: &alerts,
+            vessels: BTreeMap::new(),
+            window_end_ms: incident.window.end.0,
         };
-        let end_ms = match annotation.action {
-            Action::Mute { .. } => mute_end_ms.unwrap_or(annotation.time.0),
+        if context.identity.role == Role::Console {
+            scope.vessels = VesselAlerts::select_by_name(incident, &alerts, &context.vessel_names);
+        }
+        let mut needs_groups = derived_state.is_some();
+        for payload in payloads {
+            needs_groups |= matches!(
+                self.add_annotation(&payload, &scope)?,
+                Some(Action::SetState { .. } | Action::Assign { .. } | Action::AddNote { .. })
+            );
+        }
+        for (name, vessel) in &scope.vessels {
+            let mut payloads = Vec::new();
+            if needs_groups {
+                payloads.extend(vessel.encode_groups()?);
+            }
+            let mut end_ms = scope.window_end_ms;
+            if let Some(state) = &derived_state {
+                let anchor_id = vessel.choose_anchor(None);
+                payloads.push(state.encode_copy(anchor_id)?);
+                end_ms = end_ms.max(state.annotation.time.0);
+            }
+            self.exports
+                .extend(payloads.into_iter().map(|payload| Export {
+                    audience: Audience::Vessel(SiteId::from_name(name)),
+                    expires_at_ms: end_ms.saturating_add(context.retention_ms),
+                    ids: [compute_id(&payload)].into(),
+                    payload,
+                    is_foreign: false,
+                }));
+        }
+        Ok(())
+    }
+
+    /// Adds the exports of the stored annotation `payload`. Returns its action if this process shares it.
+    fn add_annotation(&mut self, payload: &[u8], scope: &Scope) -> Result<Option<Action>> {
+        let (connection, context) = (self.connection, self.context);
+        let (id, is_console) = (compute_id(payload), context.identity.role == Role::Console);
+        let is_foreign =
+            annotation_signers::is_foreign(connection, id, context.identity.public_key)?;
+        // A node's copy would pass for an action of its own users.
+        let annotation = serde_json::from_slice::<Annotation>(payload).ok();
+        let Some(annotation) = annotation.filter(|_| is_console || !is_foreign) else {
+            return Ok(None);
+        };
+        let end_ms = match &annotation.action {
+            // The end of a mute must outlast the mute that it replaces.
+            Action::Mute { entity, .. } => (list_entity_mutes(connection, entity)?.iter())
+                .filter_map(|mute| match mute.action {
+                    Action::Mute { until, .. } => Some(until?.0),
+                    _ => None,
+                })
+                .fold(0, i64::max),
             Action::SetState { .. }
             | Action::Assign { .. }
             | Action::AddNote { .. }
             | Action::MarkSingleSource { .. }
-            | Action::ClearSingleSource => incident.window.end.0,
+            | Action::ClearSingleSource => scope.window_end_ms,
             Action::Deliver { .. }
             | Action::Attempt { .. }
             | Action::Reopen { .. }
-            | Action::Unknown => continue,
+            | Action::GroupAlerts { .. }
+            | Action::InheritState { .. }
+            | Action::Unknown => return Ok(None),
         };
         let end_ms = end_ms.max(annotation.time.0);
-        let mut add_export = |audience, duration_ms: i64, mut payloads: Vec<Vec<u8>>| {
-            let ids = payloads.iter().map(|payload| compute_id(payload)).collect();
-            exports.extend(payloads.drain(..).next().map(|payload| Export {
+        let mut add_export = |audience, duration_ms: i64, payload, ids| {
+            self.exports.push(Export {
                 audience,
                 expires_at_ms: end_ms.saturating_add(duration_ms),
                 payload,
                 ids,
                 is_foreign,
-            }));
+            });
         };
-        if let Some(duration_ms) = find_block_duration_ms(context, &alerts, &annotation) {
-            add_export(Audience::Fleet, duration_ms, vec![payload.clone()]);
+        if let Some(duration_ms) = find_block_duration_ms(context, scope.alerts, &annotation) {
+            add_export(Audience::Fleet, duration_ms, payload.to_vec(), [id].into());
         }
-        // A mute covers its entity on every vessel, whichever incident it was made from.
-        let is_mute = matches!(annotation.action, Action::Mute { .. });
-        let entity_site = incident.entity.get("hmesh.site");
-        let vessels = context.vessel_names.iter();
-        for name in vessels.filter(|name| annotation.vessel.as_ref() != Some(*name)) {
-            let mut payloads = match (is_console, incident.sites.contains(name)) {
-                (false, _) => vec![vec![payload.clone()]],
-                (true, true) => anchor_annotation(&alerts, incident, name, &annotation, &payload)?,
-                (true, false) => Vec::new(),
+        let encode_copy = |alert_id: &str| -> Result<Vec<u8>> {
+            if alert_id == annotation.alert_id {
+                return Ok(payload.to_vec());
+            }
+            let copy = Annotation {
+                alert_id: alert_id.to_owned(),
+                ..annotation.clone()
             };
-            if is_mute && entity_site.is_none_or(|site| site == name) {
-                payloads.resize(payloads.len().max(1), Vec::new());
-                payloads
-                    .iter_mut()
-                    .for_each(|copies| copies.push(payload.clone()));
-            }
-            let audience = Audience::Vessel(SiteId::from_name(name));
-            for copies in payloads {
-                add_export(audience, context.retention_ms, copies);
+            Ok(Json(copy).encode()?.into_bytes())
+        };
+        // A mark concerns its alert alone.
+        let is_mark = matches!(
+            annotation.action,
+            Action::MarkSingleSource { .. } | Action::ClearSingleSource
+        );
+        let mut ids = vec![id];
+        if !is_mark && !scope.vessels.is_empty() {
+            for alert in scope.alerts {
+                ids.push(compute_id(&encode_copy(&alert.id)?));
             }
         }
+        let ids = Arc::<[_]>::from(ids);
+        let anchor = (scope.alerts.iter()).find(|alert| alert.id == annotation.alert_id);
+        for name in &context.vessel_names {
+            let copy = match (scope.vessels.get(name), &annotation.action) {
+                _ if annotation.vessel.as_ref() == Some(name) => continue,
+                (Some(vessel), _) if !is_mark => encode_copy(vessel.choose_anchor(anchor))?,
+                (Some(_), _) => payload.to_vec(),
+                (None, _) if !is_console => payload.to_vec(),
+                // A mute covers its entity on every vessel, whichever incident it was made from.
+                (None, Action::Mute { entity, .. })
+                    if (entity.get(SITE_FIELD))
+                        .is_none_or(|site| site.eq_ignore_ascii_case(name)) =>
+                {
+                    payload.to_vec()
+                }
+                (None, _) => continue,
+            };
+            let audience = Audience::Vessel(SiteId::from_name(name));
+            add_export(audience, context.retention_ms, copy, ids.clone());
+        }
+        Ok(Some(annotation.action))
     }
-    Ok(())
 }
 
 /// Returns the duration of the blocks that `annotation` may suppress or restore.
@@ -170,55 +274,4 @@ fn find_block_duration_ms(
     let rule = (context.rules.rules().iter())
         .find(|rule| rule.definition().original_name == *original_name)?;
     Some(context.rules.get_response(rule.id())?.duration_ms)
-}
-
-/// A vessel has only the alerts that involve it. Returns the copies of `payload` that name those, in groups of
-/// which the vessel needs one each.
-fn anchor_annotation(
-    alerts: &[Alert],
-    incident: &Incident,
-    vessel_name: &str,
-    annotation: &Annotation,
-    payload: &[u8],
-) -> Result<Vec<Vec<Vec<u8>>>> {
-    let mut anchors = Vec::from_iter(
-        (alerts.iter()).filter(|alert| alert.evidence.iter().any(|item| item.site == vessel_name)),
-    );
-    if anchors.iter().any(|alert| alert.id == annotation.alert_id)
-        || matches!(
-            annotation.action,
-            Action::MarkSingleSource { .. } | Action::ClearSingleSource
-        )
-    {
-        return Ok(vec![vec![payload.to_vec()]]);
-    }
-    let encode_copy = |alert: &Alert| {
-        let copy = Annotation {
-            alert_id: alert.id.clone(),
-            ..annotation.clone()
-        };
-        match alert.id == annotation.alert_id {
-            true => Ok(payload.to_vec()),
-            false => Ok(Json(copy).encode()?.into_bytes()),
-        }
-    };
-    if !anchors.is_empty() {
-        return Ok(vec![
-            anchors
-                .into_iter()
-                .map(encode_copy)
-                .collect::<Result<_>>()?,
-        ]);
-    }
-    // The stored verdicts are other sites'. The vessel may have its own, of each rule's episode at its last event.
-    let activity = incident.activity.get(vessel_name);
-    let last_time = activity.and_then(|activity| activity.last_event_times.values().max());
-    let mut rules = BTreeSet::new();
-    anchors.extend(alerts.iter().rev().filter(|alert| {
-        last_time.is_none_or(|time| alert.window.start <= *time) && rules.insert(&alert.rule)
-    }));
-    (anchors
-        .into_iter()
-        .map(|alert| Ok(vec![encode_copy(alert)?])))
-    .collect()
 }

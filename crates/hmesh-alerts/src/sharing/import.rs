@@ -4,12 +4,15 @@ use hmesh_api::SharedAnnotation;
 use hmesh_identity::{Identity, Role};
 use rusqlite::{Connection, OptionalExtension, Result};
 
+use super::derived_state::parse_inherited_state;
+use super::vessel_alerts::has_evidence_from;
 use crate::annotation::{Action, Annotation};
 use crate::api::{MAX_NOTE_CHARACTERS, UserName};
 use crate::incident::{Incident, IncidentState};
+use crate::store::alerts::find_alert;
 use crate::store::annotations::compute_id;
 use crate::store::columns::{Json, get_document};
-use crate::store::{annotation_signers, annotation_updates, requeue};
+use crate::store::{annotation_signers, annotation_updates, reports, requeue};
 
 /// The year 3000. An analyst's action is dated after all others, which needs room below the last valid time.
 const MAX_TIME_MS: i64 = 32_503_680_000_000;
@@ -22,12 +25,13 @@ fn parse_annotation(shared: &SharedAnnotation) -> Option<Annotation> {
         | Action::Assign { .. }
         | Action::AddNote { .. }
         | Action::Mute { .. } => true,
-        Action::MarkSingleSource { .. } | Action::ClearSingleSource => {
-            shared.signer.role == Role::Console
-        }
+        Action::MarkSingleSource { .. }
+        | Action::ClearSingleSource
+        | Action::GroupAlerts { .. } => shared.signer.role == Role::Console,
         Action::Deliver { .. }
         | Action::Attempt { .. }
         | Action::Reopen { .. }
+        | Action::InheritState { .. }
         | Action::Unknown => false,
     };
     (is_permitted && (0..MAX_TIME_MS).contains(&annotation.time.0)).then_some(annotation)
@@ -53,17 +57,27 @@ pub fn import_on_board(transaction: &Connection, shared: &SharedAnnotation) -> R
     let Some(annotation) = parse_annotation(shared) else {
         return Ok(());
     };
-    if has_other_copy(transaction, &annotation)? {
-        return Ok(());
-    }
+    let inherited_state =
+        parse_inherited_state(&shared.payload).filter(|_| shared.signer.role == Role::Console);
+    let payload = match inherited_state {
+        Some(state) => Json(state).encode()?.into_bytes(),
+        None if has_other_copy(transaction, &annotation)? => return Ok(()),
+        None => shared.payload.clone(),
+    };
+    let id = compute_id(&payload);
     let keys = [Some(shared.signer.public_key), shared.signer.issuer_key];
     let keys = Vec::from_iter(keys.into_iter().flatten());
-    annotation_signers::insert_signer(transaction, compute_id(&shared.payload), &keys)?;
-    annotation_updates::insert_annotation(transaction, &shared.payload, false)?;
-    match &annotation.action {
-        Action::Mute { entity, .. } => requeue::apply_mutes(transaction, entity),
-        _ => Ok(()),
+    annotation_signers::insert_signer(transaction, id, &keys)?;
+    annotation_updates::insert_annotation(transaction, &payload, false)?;
+    let Action::Mute { entity, .. } = &annotation.action else {
+        return Ok(());
+    };
+    // Every vessel gets a console's mutes, but its outputs report only those of its own entities.
+    let mut select = transaction.prepare_cached("SELECT 1 FROM incidents WHERE entity = ?")?;
+    if shared.signer.role == Role::Console && !select.exists([Json(entity)])? {
+        reports::delete_update(transaction, id)?;
     }
+    requeue::apply_mutes(transaction, entity)
 }
 
 fn truncate_text(text: &str, max_characters: usize) -> String {
@@ -121,7 +135,12 @@ pub fn import_ashore(transaction: &Connection, shared: &SharedAnnotation) -> Res
         )?
         .query_row([&annotation.alert_id], get_document::<Incident>)
         .optional()?;
-    if !incident.is_some_and(|incident| incident.sites.contains(&shared.signer.site_name)) {
+    let vessel_name = &shared.signer.site_name;
+    // `incident.sites` is bounded.
+    if !incident.is_some_and(|incident| incident.sites.contains(vessel_name))
+        && !find_alert(transaction, &annotation.alert_id)?
+            .is_some_and(|stored| has_evidence_from(&stored.alert, vessel_name))
+    {
         return Ok(false);
     }
     let payload = Json(translate_annotation(annotation, &shared.signer)).encode()?;

@@ -1,9 +1,11 @@
 //! Copies annotations between a store and the response logs: those of a vessel's incidents, in both
 //! directions, and those that suppress automatic blocks. See journal/design/notes-on-board.md.
 
+mod derived_state;
 mod export;
 mod import;
 mod suppressions;
+mod vessel_alerts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -138,12 +140,13 @@ impl SharingProgress {
             (self.scanned_context, self.cursor) = (scanned_context, Cursor::default());
             self.exports.clear();
         }
+        let changed_ids = store.take_followed_incidents();
         let has_audience =
             !(context.vessel_names.is_empty() && context.rules.pack().get_responses().is_empty());
         if has_audience
             && (is_console || is_new_context || std::mem::take(&mut self.has_new_annotation))
         {
-            self.scan_store(store, context).await?;
+            self.scan_store(store, context, changed_ids).await?;
         }
         self.export_annotations(logs);
         Ok(())
@@ -205,13 +208,15 @@ impl SharingProgress {
         &mut self,
         store: &AlertStore,
         context: SharingContext,
+        changed_ids: BTreeSet<i64>,
     ) -> Result<(), StoreError> {
         // A node deletes the annotations of expired incidents, which frees rowids. It has few.
         let cursor = match context.identity.role {
             Role::Console => self.cursor,
             _ => Cursor::default(),
         };
-        let scan = store.read(move |connection| list_exports(connection, &context, cursor));
+        let scan =
+            store.read(move |connection| list_exports(connection, &context, cursor, changed_ids));
         let (exports, cursor) = scan.await?;
         self.cursor = cursor;
         for export in exports {
@@ -233,7 +238,7 @@ impl SharingProgress {
                     export.expires_at_ms,
                     export.payload.clone(),
                 );
-            logged_ids.extend(is_shared.then_some(*id));
+            logged_ids.extend(is_shared.then(|| (id.0, compute_id(&export.payload))));
             !is_shared
         });
     }

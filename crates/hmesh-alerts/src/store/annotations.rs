@@ -1,7 +1,7 @@
 //! The rows of the `annotations` table.
 
 use hmesh_verdict::alert::Timestamp;
-use rusqlite::{Connection, Result, params};
+use rusqlite::{CachedStatement, Connection, Result, params};
 
 use super::columns::{Json, compress_bytes, decompress_bytes, get_document};
 use super::{StoredAlert, closed_alerts};
@@ -109,27 +109,56 @@ fn select_unlogged(connection: &Connection, condition: &str) -> Result<Vec<Vec<u
         .collect()
 }
 
+/// Orders actions with the same `time` by their effect, because a copy on a vessel has another id.
+fn get_order_key(annotation: &Annotation) -> (Timestamp, Option<&str>) {
+    let effect = match &annotation.action {
+        Action::SetState { state, .. } => Some(state.as_str()),
+        Action::Assign { assignee } => assignee.as_deref(),
+        _ => None,
+    };
+    (annotation.time, effect)
+}
+
 /// Returns the annotations of incident `id`, the oldest first.
 pub fn list_annotations(connection: &Connection, id: i64) -> Result<Vec<Annotation>> {
-    connection
-        .prepare_cached(&format!(
-            "SELECT document FROM annotations WHERE incident = ?1 OR rowid IN ({}) ORDER BY time_ms, id",
-            closed_alerts::SELECT_LINKED_ANNOTATIONS
-        ))?
-        .query_map([id], get_document)?
+    let mut annotations = (prepare_incident_query(connection)?.query_map([id], get_document)?)
+        .collect::<Result<Vec<Annotation>>>()?;
+    annotations.sort_by(|left, right| get_order_key(left).cmp(&get_order_key(right)));
+    Ok(annotations)
+}
+
+/// Returns the JSON of the annotations of incident `id`, the oldest first.
+pub fn list_payloads(connection: &Connection, id: i64) -> Result<Vec<Vec<u8>>> {
+    prepare_incident_query(connection)?
+        .query_map([id], |row| decompress_bytes(row.get_ref(0)?.as_bytes()?))?
         .collect()
+}
+
+fn prepare_incident_query(connection: &Connection) -> Result<CachedStatement<'_>> {
+    connection.prepare_cached(&format!(
+        "SELECT document FROM annotations WHERE incident = ?1 OR rowid IN ({}) ORDER BY time_ms, id",
+        closed_alerts::SELECT_LINKED_ANNOTATIONS
+    ))
 }
 
 /// Returns the annotations of incident `id` as users see them: one for each action, without scopes.
 pub fn list_history(connection: &Connection, id: i64) -> Result<Vec<Annotation>> {
     let mut history = list_annotations(connection, id)?;
-    history.retain(|annotation| !matches!(annotation.action, Action::Reopen { .. }));
+    history.retain(|annotation| {
+        !matches!(
+            annotation.action,
+            Action::Reopen { .. } | Action::InheritState { .. }
+        )
+    });
     for annotation in &mut history {
         if let Action::SetState { scope, .. } = &mut annotation.action {
             *scope = None;
         }
     }
-    history.dedup();
+    // A vessel can have copies of one action that name different alerts.
+    history.dedup_by(|left, right| {
+        (left.time, &left.user, &left.action) == (right.time, &right.user, &right.action)
+    });
     Ok(history)
 }
 

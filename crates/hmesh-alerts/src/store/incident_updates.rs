@@ -6,7 +6,7 @@ use rusqlite::{Connection, Result, params};
 
 use super::columns::{Document, Json};
 use super::incidents::{ID_DIGIT_COUNT, find_incident_by_sequence};
-use super::{listings, read_clock, requeue, search, triage};
+use super::{closed_alerts, listings, read_clock, requeue, search, triage};
 use crate::StoredAlert;
 use crate::incident::{Incident, IncidentState, get_level_rank};
 
@@ -147,13 +147,19 @@ pub fn derive_triage(
 /// Deletes `incident` with its alerts, and with its annotations other than mutes. The alerts leave tombstones.
 pub fn delete_incident(connection: &Connection, incident: &Incident) -> Result<()> {
     listings::insert_tombstones(connection, incident.id)?;
+    let groups = closed_alerts::list_groups(connection, incident.id)?;
     for sql in [
         "DELETE FROM alert_links WHERE sequence IN (SELECT sequence FROM alerts WHERE incident = ?)",
         "DELETE FROM alerts WHERE incident = ?",
-        "DELETE FROM annotations WHERE incident = ? AND muted_entity IS NULL",
     ] {
         connection.prepare_cached(sql)?.execute([incident.id])?;
     }
+    for group in groups {
+        closed_alerts::release_group(connection, &group, incident.id)?;
+    }
+    connection
+        .prepare_cached("DELETE FROM annotations WHERE incident = ? AND muted_entity IS NULL")?
+        .execute([incident.id])?;
     delete_row(connection, incident)
 }
 

@@ -24,7 +24,7 @@ pub(crate) mod annotation_updates;
 pub(crate) mod annotations;
 pub(crate) mod chains;
 mod checkpoint;
-mod closed_alerts;
+pub(crate) mod closed_alerts;
 pub(crate) mod columns;
 pub(crate) mod connection;
 mod coverage;
@@ -57,6 +57,7 @@ mod unchecked_pages;
 pub(crate) mod verdicts;
 pub(crate) mod watchlist;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -172,6 +173,8 @@ struct Shared {
     queue: Mutex<Queue>,
     incident_reads: Notify,
     new_annotations: watch::Sender<()>,
+    /// See [`AlertStore::record_followed_incidents`].
+    followed_ids: Mutex<BTreeSet<i64>>,
     /// Changes with every submission and state change.
     revision: watch::Sender<u32>,
     alert_count: AtomicI64,
@@ -373,6 +376,17 @@ impl AlertStore {
         self.0.new_annotations.send_replace(());
     }
 
+    /// Records that the incidents with `ids` have gained events, which changes none of their sequences.
+    pub(crate) fn record_followed_incidents(&self, ids: Vec<i64>) {
+        self.0.followed_ids.lock().extend(ids);
+        self.advance_revision();
+    }
+
+    /// Returns the ids that [`Self::record_followed_incidents`] has recorded since the last call.
+    pub(crate) fn take_followed_incidents(&self) -> BTreeSet<i64> {
+        std::mem::take(&mut self.0.followed_ids.lock())
+    }
+
     /// Returns a receiver that changes at each [`Self::record_annotation`].
     pub(crate) fn subscribe_annotations(&self) -> watch::Receiver<()> {
         self.0.new_annotations.subscribe()
@@ -482,6 +496,7 @@ impl Shared {
             queue: Mutex::default(),
             incident_reads: Notify::new(),
             new_annotations: watch::Sender::new(()),
+            followed_ids: Mutex::default(),
             // A client's revision from before a restart must not equal the current one.
             revision: watch::Sender::new(rand::random()),
         })

@@ -9,7 +9,7 @@ use super::annotations::{find_anchor, insert_row, list_annotations, list_entity_
 use super::columns::{Json, get_document};
 use super::mutes::{find_outlasted_end, is_episode_muted};
 use super::{StoredAlert, read_clock};
-use crate::annotation::{Action, Annotation, CONSOLE_USER, CloseScope};
+use crate::annotation::{Action, Annotation, CONSOLE_USER, CloseScope, StateBasis};
 use crate::incident::{
     AlertFlag, Incident, IncidentState, get_level_rank, list_alert_flags, list_targets,
 };
@@ -67,6 +67,32 @@ fn merge_scopes(annotations: &[Annotation]) -> CloseScope {
     merged
 }
 
+/// Returns the newest state and reason that a console has derived, unless a state or a mute follows its basis.
+fn find_inherited_state(
+    connection: &Connection,
+    incident: &Incident,
+    annotations: &[Annotation],
+) -> Result<Option<(IncidentState, Option<String>)>> {
+    let inherited = annotations
+        .iter()
+        .filter_map(|annotation| match &annotation.action {
+            Action::InheritState {
+                state,
+                reason,
+                basis,
+            } => Some((basis, *state, reason)),
+            _ => None,
+        });
+    let Some((basis, state, reason)) = inherited.max_by_key(|(basis, ..)| *basis) else {
+        return Ok(None);
+    };
+    let mutes = list_entity_mutes(connection, &incident.entity)?;
+    let current = StateBasis::from_annotations(annotations, &mutes);
+    let is_current = current.last_state_time <= basis.last_state_time
+        && current.last_mute_time <= basis.last_mute_time;
+    Ok(is_current.then(|| (state, reason.clone())))
+}
+
 /// Sets the fields of `incident` that depend on annotations.
 pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Result<()> {
     let annotations = list_annotations(connection, incident.id)?;
@@ -80,6 +106,7 @@ pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Re
     let mut recorded_reasons = BTreeSet::new();
     incident.assignee = None;
     let unclosed_state = find_unclosed_state(&annotations);
+    let inherited_state = find_inherited_state(connection, incident, &annotations)?;
     for annotation in annotations {
         match annotation.action {
             Action::SetState { state, reason, .. } => {
@@ -110,6 +137,9 @@ pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Re
         }
         Some(state) => incident.state = state,
         None => apply_mutes(connection, incident)?,
+    }
+    if let Some((state, reason)) = inherited_state.filter(|(state, _)| *state != incident.state) {
+        (incident.state, incident.reopen_reason, incident.muted) = (state, reason, false);
     }
     incident.close_reason = close_reason.filter(|_| incident.state == IncidentState::Closed);
     Ok(())

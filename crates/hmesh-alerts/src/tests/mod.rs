@@ -13,6 +13,7 @@ mod problems;
 mod read_errors;
 mod reopening;
 mod sharing;
+mod sharing_convergence;
 mod triage;
 mod unchecked_pages;
 

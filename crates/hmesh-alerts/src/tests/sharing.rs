@@ -24,7 +24,7 @@ impl ResponseLogs for FixedLogs {
     }
 }
 
-fn issue_identity(site: &str, role: Role) -> Arc<Identity> {
+pub fn issue_identity(site: &str, role: Role) -> Arc<Identity> {
     let seed = [site.bytes().fold(0, u8::wrapping_add); 32];
     let authority = Authority::from_seed([1; 32], "fleet");
     let name = format!("{site}-001");
@@ -57,7 +57,7 @@ fn build_mark() -> Value {
     json!({"action": "mark_single_source", "node": "a", "detected_by": alert.detected_by, "detected_at": alert.detected_at})
 }
 
-fn build_context(identity: Arc<Identity>) -> SharingContext {
+pub fn build_context(identity: Arc<Identity>) -> SharingContext {
     SharingContext {
         identity,
         rules: Arc::default(),
