@@ -8,7 +8,7 @@ use hmesh_oracle::{Condition, Delivery, Episode, Host, Input, Kind, Rule};
 use hmesh_proto::{Alert, Timestamp};
 
 use crate::history::Submission;
-use crate::{HostIndex, PackChange, Topology};
+use crate::{HostIndex, Pack, PackChange, Topology};
 
 /// The value of the `group-by` field, and the site if the entity is site-local.
 pub type Entity = (u32, Option<usize>);
@@ -257,6 +257,11 @@ impl Event {
         (self.entity, is_local.then(|| topology.get_site(node)))
     }
 
+    /// Whether a node that acknowledges this event under `pack` logs it as evidence.
+    pub(crate) fn is_recorded_under(&self, pack: Pack) -> bool {
+        self.rule != RuleKind::Removed || !pack.has_change(PackChange::RemoveRule)
+    }
+
     /// Returns the copy of this event in `submission`.
     pub(crate) fn build_delivery(
         &self,
@@ -265,8 +270,7 @@ impl Event {
         acknowledged_ms: Option<i64>,
     ) -> Delivery {
         let Submission { host, pack, .. } = *submission;
-        let is_recorded =
-            self.rule != RuleKind::Removed || !pack.has_change(PackChange::RemoveRule);
+        let is_recorded = self.is_recorded_under(pack);
         let is_broadened = pack.has_change(PackChange::BroadenDetection);
         let matched_rules = STEPS[self.step as usize].1[usize::from(is_broadened)];
         let line = match self.host {

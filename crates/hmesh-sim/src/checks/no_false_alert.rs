@@ -81,14 +81,15 @@ fn check_alert(run: &Run, timeline: &Timeline, served: &ServedAlert) -> Result<(
         .map_err(|violation| violation.to_string())
 }
 
-/// If two nodes acknowledged the events of `key` in one order from the start, returns them and the
+/// If two nodes recorded the events of `key` in one order from the start, returns them and the
 /// time of the first request. Such a stream raises no alert while they are connected.
 fn find_ordered_stream(run: &Run, key: EventKey) -> Option<([HostIndex; 2], i64)> {
     let mut streams = BTreeMap::<HostIndex, Vec<&Event>>::new();
     let submissions = (run.iter_submissions(key)).map(|index| &run.history.submissions[index]);
     for submission in submissions.clone() {
         submission.acknowledged_ms?;
-        let events = (submission.events.iter()).filter(|event| event.get_key() == key);
+        let events = (submission.events.iter())
+            .filter(|event| event.get_key() == key && event.is_recorded_under(submission.pack));
         streams.entry(submission.host).or_default().extend(events);
     }
     let [(first_node, first), (second_node, second)] = Vec::from_iter(streams).try_into().ok()?;

@@ -2,8 +2,8 @@
 
 use hmesh_sim::scenarios::{Feature, generate_random};
 use hmesh_sim::{
-    Action, Crash, CutDirection, DiskReplacement, Event, EventHost, Fault, HostFault, HostIndex,
-    RuleKind, Scenario, Target, Topology, run_scenario,
+    Action, Command, Crash, CutDirection, DiskReplacement, Event, EventHost, Fault, HostFault,
+    HostIndex, Pack, PackChange, RuleKind, Scenario, Target, Topology, run_scenario,
 };
 
 fn build_event(id: u64) -> Event {
@@ -33,6 +33,34 @@ fn an_alert_is_marked_when_a_site_first_reports_to_the_console() {
     send_episode(&mut scenario, 8000, [2; 5]);
     send_episode(&mut scenario, 12_000, [0, 0, 0, 1, 1]);
     assert_eq!(run_scenario(&scenario).violations, []);
+}
+
+/// Both nodes get one stream in order, but node 0 gets its start while the pack lacks the rule. So that start is a
+/// second source at node 1, until the rest of the stream arrives there after the decision.
+#[test]
+fn events_that_a_node_did_not_record_make_no_stream_ordered() {
+    let mut scenario = Scenario::new(0, Topology::new(&[2], &[]));
+    let without_rule = Pack::default().toggle_change(PackChange::RemoveRule);
+    for (time_ms, pack) in [(12_000, without_rule), (20_000, Pack::default())] {
+        let is_revocable = false;
+        scenario.add_command(time_ms, 0, Command::PublishRules { pack, is_revocable });
+    }
+    let sends = [
+        (16_000, 0, 0..3),
+        (25_000, 0, 3..6),
+        (26_000, 1, 0..3),
+        (29_000, 1, 3..6),
+    ];
+    for (sent_ms, node, ids) in sends {
+        let events = ids.map(|id| Event {
+            rule: RuleKind::Removed,
+            time_ms: 25_000,
+            ..build_event(id)
+        });
+        (scenario.actions).push((sent_ms, Action::Send(node, events.collect())));
+    }
+    let report = run_scenario(&scenario);
+    assert_eq!((report.violations, report.episode_count), (Vec::new(), 1));
 }
 
 /// The only site loses all its disks 0.7 s after a publication. The console has the verdicts by
