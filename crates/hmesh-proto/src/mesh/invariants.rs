@@ -21,6 +21,10 @@ impl Mesh {
             self.context.logs.pending_facts.is_empty(),
             "every received fact is indexed",
         )?;
+        require_invariant(
+            !self.decider.has_dropped_candidate(),
+            "only a verdict, expiry, the rule's scope or a search without a witness ends a candidate",
+        )?;
         self.check_view()?;
         self.check_subscriptions()?;
         if includes_logs {

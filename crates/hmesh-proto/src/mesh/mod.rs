@@ -155,6 +155,7 @@ impl Mesh {
             filter_store: FilterStore::load(&mut context),
             filter_recovery: FilterRecovery::default(),
             uplink_budget: UplinkBudget::load(&mut context),
+            decider: Decider::load(&mut context),
             context,
             replicas: Replicas::default(),
             responses: Responses::default(),
@@ -175,7 +176,6 @@ impl Mesh {
             congestion: Congestion::default(),
             evidence_repair: EvidenceRepair::default(),
             abandoned_searches: AbandonedSearches::default(),
-            decider: Decider::default(),
             reporter: Reporter::default(),
             lookups: Lookups::default(),
             copy_finder: CopyFinder::default(),
@@ -623,6 +623,7 @@ impl Mesh {
                 self.replicas.retract_discarded_facts(&mut self.context);
                 self.decider
                     .collect_candidates(&self.context, &mut self.replicas, &mut self.ring);
+                self.decider.store_refutations(&mut self.context);
                 let undecided = self.decider.iter_candidates(Tier::Site);
                 let undecided = undecided.chain(self.decider.findings.iter_undecided());
                 self.replicas

@@ -17,6 +17,7 @@ mod control;
 mod control_transfer;
 mod copies;
 mod dated_lines;
+mod deferral;
 mod expiry;
 mod failover;
 mod feeds;

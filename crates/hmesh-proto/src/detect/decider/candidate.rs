@@ -6,10 +6,13 @@ use std::fmt;
 use hmesh_api::RequestId;
 use hmesh_correlate::{Episode, EventId, Fact, FactUse, RuleId, Source, Surplus, Witness};
 use hmesh_identity::SiteId;
+use serde::{Deserialize, Serialize};
 
 use super::audit::Audits;
 use super::cancellation::SampleCheck;
+use super::deferral::Deferrals;
 use super::findings::FindingQueue;
+use super::gaps::GapCause;
 use super::prover::Proving;
 use super::rule_changes::PackRequests;
 use super::search::GapSearch;
@@ -40,6 +43,8 @@ pub(super) enum State {
     Waiting(WaitReason),
     /// New facts: another site has copies of the whole witness, so the ring decides.
     LeftToRing,
+    /// New facts or its next retry: its witness lies in a gap whose end this node does not await.
+    Deferred(GapCause),
     /// Started: the next slice of a search.
     Searching(Box<GapSearch>),
     /// Started: the proofs of its witness, and its turn.
@@ -72,12 +77,22 @@ impl fmt::Display for State {
             Self::Masked => "masked",
             Self::Waiting(reason) => return write!(formatter, "waiting:{reason:?}"),
             Self::LeftToRing => "left_to_ring",
+            Self::Deferred(cause) => return write!(formatter, "deferred:{cause:?}"),
             Self::Searching(_) => "searching",
             Self::Proving(proving) if proving.has_sent_requests() => "awaiting_proofs",
             Self::Proving(_) => "awaiting_turn",
             Self::AwaitingCopies(..) => "awaiting_copies",
         })
     }
+}
+
+/// The witnesses that the last requests for copies have refuted.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Refutations {
+    /// The newest first.
+    pub witness_hashes: Vec<u64>,
+    /// The hash of the revocations at that time. A later revocation may void the copies.
+    pub revocations_hash: u64,
 }
 
 /// What the earlier steps of a candidate have found out. Most candidates need none of it.
@@ -94,8 +109,9 @@ pub(super) struct Attempts {
     pub suspect_sites: BTreeSet<SiteId>,
     /// When the last attempt to prove a witness began, if it failed.
     pub attempted_ms: i64,
-    /// The hashes of the witnesses that the last requests for copies have refuted, the newest first.
-    pub refuted_hashes: Vec<u64>,
+    pub refutations: Refutations,
+    /// Why the candidate was deferred, until a search no longer meets that gap.
+    pub deferral_cause: Option<GapCause>,
     /// The events of which a node may have had a copy that no longer exists.
     pub presumed_copies: BTreeSet<EventId>,
 }
@@ -115,7 +131,9 @@ pub(super) struct Candidate {
     pub served_wait_ms: i64,
     /// Whether the episode has got facts since the last search began.
     pub has_new_facts: bool,
-    /// `None` in [`State::Masked`].
+    /// Whether the last search has found a witness, in a gap or not, and nothing has settled the episode since.
+    pub has_witness: bool,
+    /// `None` in [`State::Masked`] and [`State::Deferred`].
     pub due_ms: Option<i64>,
 }
 
@@ -148,7 +166,7 @@ impl Candidate {
         (self
             .attempts
             .iter()
-            .flat_map(|attempts| &attempts.refuted_hashes))
+            .flat_map(|attempts| &attempts.refutations.witness_hashes))
         .any(|hash| *hash == compute_hash(witness))
     }
 
@@ -189,7 +207,9 @@ pub struct Decider {
     /// The rules take turns, so that a storm of one delays no other.
     queues: BTreeMap<RuleId, RuleQueue>,
     last_rule: RuleId,
+    /// The masked and the deferred candidates.
     pub(super) masked: BTreeSet<CandidateKey>,
+    pub(super) deferrals: Deferrals,
     /// The candidates that wait for a proof or for copies, by request id.
     pub(super) requests: BTreeMap<u64, CandidateKey>,
     /// The earliest time of the next search of each episode whose last one read much and found nothing.
@@ -208,7 +228,7 @@ impl Decider {
             .min()
     }
 
-    /// Like [`Self::count_candidates`], without the masked ones.
+    /// Like [`Self::count_candidates`], without the masked and deferred ones.
     pub fn count_queued_candidates(&self) -> usize {
         self.candidates.len() - self.masked.len()
     }

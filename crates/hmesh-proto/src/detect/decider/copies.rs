@@ -5,8 +5,9 @@
 use hmesh_api::{CopyCheck, RequestId};
 
 use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
+use super::gaps::GapCause;
 use super::prover::Proving;
-use super::search::classify_sources;
+use super::search::{classify_sources, collect_gaps};
 use super::steps::{Next, Parts, schedule_state};
 use super::waits::{
     COPY_RETRY_MS, COPY_SKEW_MS, Sources, WaitReason, compute_rank_wait_ms, find_single_site,
@@ -88,9 +89,10 @@ impl Decider {
             presumed.extend(&check.presumed_copies);
         } else if check.is_refuted {
             // The earliest witness, and the earliest by host.
-            let hashes = &mut candidate.get_attempts().refuted_hashes;
-            hashes.truncate(1);
-            hashes.insert(0, compute_hash(witness));
+            let refutations = &mut candidate.get_attempts().refutations;
+            refutations.witness_hashes.truncate(1);
+            refutations.witness_hashes.insert(0, compute_hash(witness));
+            refutations.revocations_hash = compute_hash(&parts.context.logs.trust.revocations);
         }
         if check.is_refuted || !proving.is_visible(parts.context, *tier) {
             return schedule_state(State::Queued, clock_ms);
@@ -109,17 +111,21 @@ impl Decider {
                 clock_ms + delay_ms.clamp(COPY_RETRY_MS, MAX_RETRY_MS),
             );
         }
+        // The request may have been this node's first contact, which has told it the time by which evidence expires.
+        if !proving.has_avoided_gaps
+            && (collect_gaps(parts, key, candidate, &proving.rule, witness))
+                .find_causes(&witness.facts)
+                .contains(&GapCause::Expiry)
+        {
+            return schedule_state(State::Queued, clock_ms);
+        }
         self.write_verdict(parts.context, parts.replicas, parts.ring, key, proving);
+        candidate.has_witness = false;
         None
     }
 
     /// Delays the next request about an episode whose copies the index still lacks.
-    pub(super) fn leave_to_ring(
-        parts: &Parts<'_>,
-        (tier, episode): &CandidateKey,
-        candidate: &mut Candidate,
-    ) -> Next {
-        candidate.get_attempts().refuted_hashes.clear();
+    pub(super) fn leave_to_ring(parts: &Parts<'_>, (tier, episode): &CandidateKey) -> Next {
         let wait_ms = compute_rank_wait_ms(parts.context, parts.ring, *tier, episode);
         let due_ms = parts.context.clock_ms + COPY_SKEW_MS + REFUTATION_BACKOFF_FACTOR * wait_ms;
         schedule_state(State::LeftToRing, due_ms)

@@ -46,7 +46,7 @@ pub enum GapCause {
     Upload,
     /// This vessel was cut off during a refill. While it is connected, the request for copies finds them.
     Refill,
-    /// As [`Self::FeedLag`], for a connected shore site, whose server may have left copies to its archives.
+    /// As [`Self::FeedLag`], for a connected shore site, whose server has not sent the whole history.
     SiteDecides,
     /// This node has left the evidence to the archives, which decide.
     Floor,
@@ -286,7 +286,10 @@ impl Gaps {
                 let is_connected = context.is_own_site(site)
                     || get_received_site_status(context, site)
                         .is_some_and(|(_, time_ms)| is_site_status_fresh(context, time_ms));
-                if is_connected && !context.directory.is_vessel(site) {
+                if is_connected
+                    && !context.directory.is_vessel(site)
+                    && !ring.check_summaries(|summaries| summaries.has_loaded(site, query.episode))
+                {
                     self.add_gap(GapCause::SiteDecides, ALL_TIMES_MS, Some(site));
                 }
             }

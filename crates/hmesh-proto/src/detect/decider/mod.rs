@@ -15,6 +15,7 @@
 //! 6. `writer`: the verdict.
 //!
 //! If a search finds the condition met without two sources, `findings` takes the episode up too.
+//! A candidate that this node cannot decide now goes to `deferral`.
 //!
 //! Each change of a candidate's state is logged at debug level, with the id that its alert will have.
 
@@ -22,6 +23,7 @@ mod audit;
 mod cancellation;
 mod candidate;
 mod copies;
+mod deferral;
 mod entries;
 mod findings;
 mod gaps;
@@ -39,7 +41,7 @@ use std::collections::BTreeSet;
 use hmesh_correlate::{Engine, Episode, Source};
 use hmesh_identity::SiteId;
 
-use self::candidate::{Candidate, CandidateKey, State};
+use self::candidate::{CandidateKey, State};
 pub use self::candidate::{Decider, Tier};
 pub use self::mask::build_mask;
 use self::steps::Parts;
@@ -188,6 +190,11 @@ impl Decider {
             // New facts can give the ring a witness that needs no wait, such as one with two hosts.
             let is_advanced = match candidate.state {
                 State::Masked => true,
+                // New facts outdate what its attempts have found.
+                State::Deferred(_) => {
+                    (candidate.attempts, candidate.created_ms) = (None, context.clock_ms);
+                    true
+                }
                 State::Waiting(WaitReason::Storm) => false,
                 State::Queued | State::Waiting(_) => {
                     tier == Tier::Ring && candidate.due_ms > Some(due_ms)
@@ -198,10 +205,8 @@ impl Decider {
                 return;
             }
         }
-        let candidate = self.take_candidate(&key).unwrap_or(Candidate {
-            created_ms: context.clock_ms,
-            ..Default::default()
-        });
+        let candidate =
+            (self.take_candidate(&key)).unwrap_or_else(|| self.create_candidate(context, &key));
         self.put_candidate(key, candidate, (State::Queued, Some(due_ms)));
     }
 
@@ -243,8 +248,9 @@ impl Decider {
         }
     }
 
-    /// Evaluates the masked candidates again if the view has changed.
+    /// Evaluates the masked and deferred candidates again: all if the view has changed, and otherwise in turn.
     pub fn retry_masked_candidates(&mut self, context: &Context, ring: &RingOwner) {
+        self.retry_next_candidate(context);
         let ring_mask = ring.get_owner().map(|_| build_mask(context, Tier::Ring));
         let owned = ring.get_owner().map(|owner| {
             (
@@ -262,8 +268,8 @@ impl Decider {
             return;
         }
         self.findings.retry_masked_candidates(context, ring);
-        for (tier, episode) in self.masked.clone() {
-            self.add_candidate(context, tier, episode);
+        for key in self.masked.clone() {
+            self.retry_candidate(context, key);
         }
     }
 

@@ -1,15 +1,16 @@
 //! Finding a witness that no missing copy can refute.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::task::Poll;
 
 use hmesh_correlate::{
-    FLOOD_EVENT_COUNT, Fact, FactUse, Finding, Rule, ScopedSearch, Source, Witness,
+    Episode, FLOOD_EVENT_COUNT, Fact, FactUse, Finding, Rule, ScopedSearch, Source, Witness,
 };
 use hmesh_identity::SiteId;
 
 use super::audit::Audits;
-use super::candidate::{Candidate, CandidateKey};
+use super::candidate::{Candidate, CandidateKey, Tier};
 use super::gaps::{GapCause, GapQuery, Gaps};
 use super::mask::build_mask;
 use super::steps::Parts;
@@ -18,6 +19,8 @@ use super::{evaluate_visible, get_engine};
 
 /// The newest facts of an episode that are read to find its sites, and whether it may be a flood.
 const MAX_SAMPLED_FACTS: usize = 256;
+/// The facts that the ring reads to find a second site. With more, it takes the sites of its watch.
+const MAX_SCANNED_FACTS: usize = 1 << 14;
 
 /// A search in which the test by node ignores the events in gaps, and the copies that have failed an
 /// audit do not exist.
@@ -57,6 +60,22 @@ pub(super) fn classify_sources(rule: &Rule, witness: &Witness) -> Sources {
     }
 }
 
+/// Returns the sites that have facts of the ring's `episode` in `times_ms`, if its watch has several.
+fn list_watched_sites(
+    parts: &mut Parts<'_>,
+    episode: &Episode,
+    times_ms: Range<i64>,
+) -> Option<BTreeSet<SiteId>> {
+    let watch = (parts.ring.get_owner()?.summaries).get_started_watch(episode)?;
+    let watched = BTreeSet::from_iter(watch.sites.keys().copied());
+    let engine = parts.ring.get_engine().filter(|_| watched.len() > 1)?;
+    let facts = engine.load_facts(&episode.key, times_ms, MAX_SCANNED_FACTS);
+    Some(match facts.len() < MAX_SCANNED_FACTS {
+        true => facts.iter().map(|fact| SiteId(fact.source.site)).collect(),
+        false => watched,
+    })
+}
+
 /// Returns the gaps that `candidate` must still respect, given its earliest `witness`. One by host has none.
 pub(super) fn collect_gaps(
     parts: &mut Parts<'_>,
@@ -75,12 +94,17 @@ pub(super) fn collect_gaps(
         .map(|engine| engine.load_facts(&episode.key, times_ms.clone(), MAX_SAMPLED_FACTS))
         .unwrap_or_default();
     let facts = witness.facts.iter().chain(&sample);
+    let mut sites = BTreeSet::from_iter(facts.map(|fact| SiteId(fact.source.site)));
+    // The ring leaves an episode of one site to that site, so a sample must not hide another.
+    if *tier == Tier::Ring && sites.len() == 1 && sample.len() >= MAX_SAMPLED_FACTS {
+        sites.extend(list_watched_sites(parts, episode, times_ms.clone()).unwrap_or_default());
+    }
     let query = GapQuery {
         tier: *tier,
         rule,
         episode,
         times_ms,
-        sites: facts.map(|fact| SiteId(fact.source.site)).collect(),
+        sites,
         may_be_flooded: sample.len() >= FLOOD_EVENT_COUNT,
         names_one_host: matches!(sources, Sources::OneHost { .. }),
     };

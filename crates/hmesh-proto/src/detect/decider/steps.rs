@@ -8,6 +8,7 @@ use hmesh_identity::SiteId;
 
 use super::cancellation::{SampleCheck, poll_decided};
 use super::candidate::{Candidate, CandidateKey, Decider, MAX_STARTED_CANDIDATES, State, Tier};
+use super::deferral::{defer_candidate, expire_refutations};
 use super::entries::find_entry_wait_ms;
 use super::gaps::GapCause;
 use super::prover::{Proving, request_proofs};
@@ -154,6 +155,21 @@ impl Decider {
             }
             Poll::Ready(false) => {}
         }
+        let next = self.continue_decision(parts, key, candidate, rule, state);
+        self.deferrals.has_dropped_candidate |= next.is_none() && candidate.has_witness;
+        next
+    }
+
+    /// Takes the next step with a candidate that has no verdict.
+    fn continue_decision(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key @ (tier, episode): &CandidateKey,
+        candidate: &mut Candidate,
+        rule: Arc<Rule>,
+        state: State,
+    ) -> Next {
+        let (context, clock_ms) = (&*parts.context, parts.context.clock_ms);
         let result = match state {
             State::Searching(search) => {
                 continue_search(parts, &self.audits, key, candidate, &rule, search)
@@ -162,14 +178,21 @@ impl Decider {
             State::AwaitingCopies(proving, ..) => {
                 return self.conclude_copy_request(parts, key, candidate, *proving);
             }
-            State::LeftToRing if !candidate.has_new_facts => return None,
-            State::Queued | State::Masked | State::Waiting(_) | State::LeftToRing => {
+            State::LeftToRing if !candidate.has_new_facts => {
+                return defer_candidate(context, episode, candidate, GapCause::UnindexedCopies);
+            }
+            State::LeftToRing => {
+                candidate.get_attempts().refutations = Default::default();
+                return schedule_state(State::Queued, clock_ms);
+            }
+            State::Queued | State::Masked | State::Deferred(_) | State::Waiting(_) => {
                 let get_wait_ms = || compute_rank_wait_ms(context, parts.ring, *tier, episode);
                 if let Some(due_ms) = self.find_storm_turn_ms(key, candidate, clock_ms, get_wait_ms)
                 {
                     return schedule_state(State::Waiting(WaitReason::Storm), due_ms);
                 }
                 candidate.has_new_facts = false;
+                expire_refutations(context, candidate);
                 start_search(parts, &self.audits, key, candidate, &rule)
             }
         };
@@ -203,6 +226,8 @@ impl Decider {
         result: SearchResult,
     ) -> Next {
         let clock_ms = parts.context.clock_ms;
+        candidate.has_witness =
+            matches!(result, SearchResult::Found { .. } | SearchResult::InGaps(_));
         let (sources, found) = match result {
             SearchResult::Suspended(search) => {
                 return schedule_state(State::Searching(search), clock_ms);
@@ -224,6 +249,13 @@ impl Decider {
                 return None;
             }
         };
+        // A retry that meets the same gap has awaited the others before.
+        if let Some(cause) = (candidate.attempts.as_mut()).and_then(|one| one.deferral_cause.take())
+            && matches!(&sources, Sources::InGaps(causes) if causes.contains(&cause))
+            && !candidate.has_new_facts
+        {
+            return defer_candidate(parts.context, &key.1, candidate, cause);
+        }
         let mut timers = candidate.get_timers();
         let decision = decide_or_wait(&sources, &mut timers, clock_ms);
         if timers != candidate.get_timers() {
@@ -233,9 +265,7 @@ impl Decider {
             (Decision::Decide, Some((witness, has_avoided_gaps))) => {
                 self.start_proving(parts, key, candidate, (rule, witness), has_avoided_gaps)
             }
-            (Decision::Abandon(GapCause::UnindexedCopies), _) => {
-                Self::leave_to_ring(parts, key, candidate)
-            }
+            (Decision::Abandon(GapCause::UnindexedCopies), _) => Self::leave_to_ring(parts, key),
             (_, None) if candidate.has_new_facts => schedule_state(State::Queued, clock_ms),
             (Decision::WaitUntil(due_ms, reason), _) => {
                 // A new stand-in is about to notice that no complete holder is left, which ends this gap.
@@ -247,12 +277,12 @@ impl Decider {
                 let due_ms = due_ms.max(self.delay_next_search(parts, key));
                 self.schedule_retry(key, reason, clock_ms, due_ms)
             }
-            (decision, _) => {
-                let alert_id = hex::encode(key.1.get_id());
-                tracing::debug!(alert_id, ?decision, "the episode cannot be decided here");
+            (Decision::Abandon(cause), _) => {
                 self.delay_next_search(parts, key);
-                None
+                defer_candidate(parts.context, &key.1, candidate, cause)
             }
+            // The gaps have ended during the search.
+            (Decision::Decide, None) => schedule_state(State::Queued, clock_ms + COPY_RETRY_MS),
         }
     }
 
@@ -336,6 +366,7 @@ impl Decider {
                     alert_id,
                     "the episode is out of the scope of its rule's change"
                 );
+                candidate.has_witness = false;
                 return None;
             }
             Poll::Ready(timing) => timing,

@@ -95,7 +95,7 @@ pub(super) enum WaitReason {
 pub(super) enum Decision {
     Decide,
     WaitUntil(i64, WaitReason),
-    /// Only new facts can make the episode decidable here.
+    /// No wait is known to end the gap, so the candidate is deferred.
     Abandon(GapCause),
 }
 
