@@ -309,3 +309,26 @@ fn a_takeover_of_one_host_is_a_finding_until_a_second_node_has_evidence() {
         json!([alert, ["host_takeover", true, true]])
     );
 }
+
+#[test]
+fn test_counts_a_repeat_summary_once_beside_its_full_copies() {
+    let directory = tempfile::tempdir().unwrap();
+    let rules = "name: failure\ndetection: {s: {event.outcome: failure}, condition: s}\n---\nname: count\n\
+        correlation: {type: event_count, rules: [failure], group-by: [source.ip], timespan: 1h, condition: {gte: 7}}";
+    std::fs::write(directory.path().join("rules.yml"), rules).unwrap();
+    let message = "Failed password for root from 203.0.113.9 port 40000 ssh2";
+    let format_line = |second: u32, host: &str, message: &str| {
+        format!("2026-01-01T00:00:{second:02}Z {host} sshd[41]: {message}")
+    };
+    let full = Vec::from_iter((0..6).map(|second| format_line(second, "crane-7", message)));
+    let summary = format!("message repeated 5 times: [ {message}]");
+    let reduced = vec![full[0].clone(), format_line(30, "crane-7", &summary)];
+    let logs = [full, reduced, vec![format_line(40, "gate-2", message)]];
+    let alerts = run_rules_test(directory.path().to_str().unwrap(), &logs);
+    let results =
+        (alerts.iter()).map(|alert| (alert["score"].as_f64(), alert["event_time"].as_str()));
+    assert_eq!(
+        Vec::from_iter(results),
+        [(Some(7.0), Some("2026-01-01T00:00:40.000Z"))]
+    );
+}

@@ -148,6 +148,18 @@ pub enum CopyScope {
     Node(SiteId, NodeId),
     /// In a mirror of the decider's site, for the copies that the site has lost with its disks.
     Mirror(SiteId),
+    /// In the indexes of the holders that feed the key's owner, which answers. No member or vessel is asked. It leaves
+    /// out the site of the decider, which a console has not.
+    FleetIndexes(Option<SiteId>),
+    /// In the receiver's index of one site.
+    SiteIndex(SiteId),
+}
+
+/// Reads a list that ends its message, and is absent if it is empty or the sender has an earlier release.
+fn deserialize_trailing_list<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    Ok(Vec::deserialize(deserializer).unwrap_or_default())
 }
 
 /// Asks for the copies of a witness's events.
@@ -169,6 +181,13 @@ pub struct CopyQuery {
     pub timeout_ms: i64,
     /// Asks the node in `scope` for a summary of its events instead.
     pub summary: Option<SummaryQuery>,
+    /// The marks that name other identities of the events. Releases up to 0.3.3 skip them as unknown last bytes,
+    /// and answer the rest. So a query must end its message.
+    #[serde(
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "deserialize_trailing_list"
+    )]
+    pub marks: Vec<hmesh_correlate::Contribution>,
 }
 
 /// Asks a node for an [`EventSummary`] of one key.
@@ -222,6 +241,8 @@ pub struct CopyCheck {
     pub is_refuted: bool,
     /// If it is refuted: the asked events of which a node may have had a copy that no longer exists.
     pub presumed_copies: BTreeSet<EventId>,
+    /// The facts and marks of the nodes that may have its events under other identities.
+    pub paired_facts: Vec<Fact>,
     /// Whether every asked node that is reachable has answered.
     pub is_complete: bool,
     /// The time that the request took.

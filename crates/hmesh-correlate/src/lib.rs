@@ -45,7 +45,7 @@ pub use busy_keys::BusyKeys;
 pub use derivation::remove_domain;
 pub use engine::{
     Engine, FactUse, Limits, RepeatQuery, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery,
-    Statistics, SurplusSearch, TopKeysQuery,
+    Statistics, SurplusSearch, TopKeysQuery, select_marks_of_events,
 };
 pub use evidence::*;
 pub use extractor::Extractor;
@@ -56,7 +56,7 @@ pub use index::{
     PostedEvent, Posting, Selection, Term, TermId,
 };
 pub use key_score::KeyScore;
-pub use marks::{find_surplus_entries, find_surplus_events};
+pub use marks::{find_surplus_entries, find_surplus_events, mark_repeats};
 pub use observation::*;
 pub use plan::PlanError;
 pub use prefetch::prefetch_value;
@@ -65,7 +65,7 @@ pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
 pub use scope::{EpisodeEvidence, RuleVersions, Timing};
 pub use summary::*;
-pub use surplus::Surplus;
+pub use surplus::{Surplus, remove_surplus_facts};
 pub use thinning::{
     Admission, FLOOD_EVENT_COUNT, MAX_UNRELEASED_BYTES, ObservationThinner, UnreleasedHandle,
 };

@@ -88,6 +88,15 @@ impl Observation {
     }
 }
 
+/// Gives the mark of `summary` to its `repeats`.
+pub fn mark_repeats<'a>(
+    summary: &RepeatSummary,
+    repeats: impl Iterator<Item = &'a mut Observation>,
+) {
+    let mark = summary.encode_mark();
+    repeats.for_each(|repeat| repeat.add_mark(REPEAT_MARK_TAG, &mark));
+}
+
 /// Returns the earliest time of a fact that pairing must read because of `contribution`, if that is a mark.
 pub(crate) fn find_paired_start_ms(contribution: &Contribution) -> Option<i64> {
     Some(match MarkFact::decode(contribution)?.mark {
@@ -95,6 +104,40 @@ pub(crate) fn find_paired_start_ms(contribution: &Contribution) -> Option<i64> {
         // A former entry outside the reader's times counts for nothing there.
         Mark::Former(_) => contribution.time_ms,
     })
+}
+
+/// Returns one mark of `facts` for each summary and each dated line.
+pub(crate) fn select_distinct_marks<'a>(
+    facts: impl Iterator<Item = &'a Fact>,
+) -> Vec<Contribution> {
+    let marks = facts.filter_map(|Fact { contribution, .. }| {
+        let (mark, event) = (MarkFact::decode(contribution)?, contribution.get_event_id());
+        let amount_hash = event.fingerprint ^ mark.line_fingerprint;
+        Some(((event.time_ms, mark.text, amount_hash), contribution))
+    });
+    BTreeMap::from_iter(marks).into_values().cloned().collect()
+}
+
+/// Returns each [`crate::EventId::fingerprint`] that the event of `mark` can have under another identity, with
+/// the times that it can have then.
+pub(crate) fn list_other_identities(mark: &Contribution) -> Vec<(u32, Range<i64>)> {
+    let Some(decoded) = MarkFact::decode(mark) else {
+        return Vec::new();
+    };
+    let amount_hash = mark.get_event_id().fingerprint ^ decoded.line_fingerprint;
+    match decoded.mark {
+        Mark::Repeat(summary) => (summary.collect_copy_fingerprints().into_iter())
+            .map(|(fingerprint, earliest_ms)| {
+                let start_ms = earliest_ms.max(summary.get_start_ms());
+                (fingerprint ^ amount_hash, start_ms..mark.time_ms)
+            })
+            .collect(),
+        // A node that has a later occurrence has the first one too.
+        Mark::Former(former) => Vec::from([0, former.occurrence].map(|occurrence| {
+            let times = former.time_ms..former.time_ms.saturating_add(1);
+            (former.get_fingerprint(occurrence) ^ amount_hash, times)
+        })),
+    }
 }
 
 /// Recognises the facts that have the key, the host, the rule and the value of one repeat.

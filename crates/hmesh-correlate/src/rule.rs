@@ -298,6 +298,14 @@ impl Rule {
         find_host_pair(&self.plan, time_ms, &self.collect_entries(key, facts)).is_some()
     }
 
+    /// Returns the time of the older of two events of `facts` that pass the test by host at `time_ms`, unless
+    /// the evidence of an alert passes it, which no alias can undo.
+    pub fn find_host_pair_start_ms(&self, key: &Key, time_ms: i64, facts: &[Fact]) -> Option<i64> {
+        let [older, newer] =
+            find_host_pair(&self.plan, time_ms, &self.collect_entries(key, facts))?;
+        (older != newer).then_some(older.time_ms)
+    }
+
     pub(crate) fn collect_entries(&self, key: &Key, facts: &[Fact]) -> Vec<KeyFact> {
         let facts = facts
             .iter()

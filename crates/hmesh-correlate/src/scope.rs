@@ -37,15 +37,15 @@ pub struct EpisodeEvidence<'a> {
 }
 
 impl EpisodeEvidence<'_> {
-    /// Returns the date of the latest pack that was the first to match an event in `times`.
-    fn find_latest_pack_ms(&self, times: Range<i64>) -> i64 {
+    /// Returns the date of the latest pack that was the first to match an event whose time `is_selected`.
+    fn find_latest_pack_ms(&self, is_selected: impl Fn(i64) -> bool) -> i64 {
         let mut first_dates_ms = BTreeMap::new();
         for Fact {
             contribution,
             source,
         } in self.facts
         {
-            if times.contains(&contribution.time_ms)
+            if is_selected(contribution.time_ms)
                 && let Some(&date_ms) = self.pack_dates_ms.get(source)
             {
                 let event = (contribution.time_ms, contribution.fingerprint);
@@ -108,13 +108,17 @@ impl Rule {
         })
     }
 
-    /// Whether `facts` make an episode of `key` at one of `times`.
-    fn has_episode_at(&self, key: &Key, times: Range<i64>, facts: &[Fact]) -> bool {
+    /// Returns those of `times` at which `facts` make an episode of `key`, in ascending order.
+    fn list_episode_times(&self, key: &Key, times: &Range<i64>, facts: &[Fact]) -> Vec<i64> {
+        if !self.may_have_key(key) {
+            return Vec::new();
+        }
         let mut evaluator = Evaluator::new(&self.plan, Precision::Condition);
-        self.may_have_key(key)
-            && split_by_time(&self.collect_entries(key, facts)).any(|entries| {
-                evaluator.add_entries(&self.plan, entries) && times.contains(&entries[0].time_ms)
-            })
+        (split_by_time(&self.collect_entries(key, facts)))
+            .filter(|entries| evaluator.add_entries(&self.plan, entries))
+            .map(|entries| entries[0].time_ms)
+            .filter(|time_ms| times.contains(time_ms))
+            .collect()
     }
 }
 
@@ -168,41 +172,56 @@ impl RuleVersions {
     /// Classifies the episode of `key` that the current version has at `time_ms`.
     pub fn classify_episode(&self, key: &Key, time_ms: i64, evidence: &EpisodeEvidence) -> Timing {
         self.classify_time(key, time_ms, evidence, |rule, times| {
-            rule.has_episode_at(key, times, evidence.facts)
+            rule.list_episode_times(key, times, evidence.facts)
         })
     }
 
     /// Classifies the finding of `key` that the current version has at `time_ms`.
     pub fn classify_finding(&self, key: &Key, time_ms: i64, evidence: &EpisodeEvidence) -> Timing {
         self.classify_time(key, time_ms, evidence, |rule, times| {
-            (rule.to_finding_rule()).has_episode_at(key, times, evidence.facts)
+            (rule.to_finding_rule()).list_episode_times(key, times, evidence.facts)
         })
     }
 
-    /// `is_met_at` returns whether a version is met at one of some times.
+    /// `list_met_times` returns those of some times at which a version is met, in ascending order.
     fn classify_time(
         &self,
         key: &Key,
         time_ms: i64,
         evidence: &EpisodeEvidence,
-        is_met_at: impl Fn(&Rule, Range<i64>) -> bool,
+        list_met_times: impl Fn(&Rule, &Range<i64>) -> Vec<i64>,
     ) -> Timing {
         let Some(evidence_times) = self.get_evidence_times(key, time_ms) else {
             return Timing::Live;
         };
-        let latest_pack_ms = evidence.find_latest_pack_ms(evidence_times);
-        if Some(latest_pack_ms) >= self.rule.definition().changed_ms {
+        let window = self.rule.get_episode(key, time_ms).get_time_range();
+        // Only an event in the horizon of a time at which the version is met belongs to its episode. The ring
+        // need not have loaded any other, so that must not change the result.
+        let find_latest_pack_ms = |rule: Option<&Rule>| {
+            let met = (rule.filter(|_| !evidence.is_truncated))
+                .map(|rule| (list_met_times(rule, &window), rule.horizon_ms()));
+            evidence.find_latest_pack_ms(|event_ms| {
+                let is_in_horizon = |(times_ms, horizon_ms): &(Vec<i64>, i64)| {
+                    let next_ms = times_ms.get(times_ms.partition_point(|ms| *ms < event_ms));
+                    (next_ms.into_iter().chain([&time_ms]))
+                        .any(|met_ms| (0..*horizon_ms).contains(&(met_ms - event_ms)))
+                };
+                evidence_times.contains(&event_ms) && met.as_ref().is_none_or(is_in_horizon)
+            })
+        };
+        if Some(find_latest_pack_ms(Some(&self.rule))) >= self.rule.definition().changed_ms {
             return Timing::Live;
         }
-        let window = self.rule.get_episode(key, time_ms).get_time_range();
         let has_episode = |version: &Version| {
+            let rule = version.rule.as_deref().filter(|_| !evidence.is_truncated);
             let since_ms = (version.scope)
-                .filter(|scope| latest_pack_ms < scope.first_pack_ms)
+                .filter(|scope| find_latest_pack_ms(rule) < scope.first_pack_ms)
                 .map_or(i64::MIN, |scope| scope.since_ms);
             let times = since_ms.max(window.start)..version.until_ms.min(window.end);
             let is_proven = version.until_ms == i64::MAX && times.contains(&time_ms);
-            let rule = version.rule.as_ref().filter(|_| !evidence.is_truncated);
-            is_proven || !times.is_empty() && rule.is_none_or(|rule| is_met_at(rule, times))
+            is_proven
+                || !times.is_empty()
+                    && rule.is_none_or(|rule| !list_met_times(rule, &times).is_empty())
         };
         match self.versions.iter().rev().any(has_episode) {
             true => Timing::Retroactive,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Fact, FactUse, Provenance, Source};
+use crate::{Fact, FactUse, Provenance, Rule, Source, find_surplus_entries};
 
 /// The entries that record an event a second time.
 #[derive(Clone, Debug, Default)]
@@ -65,4 +65,11 @@ impl Surplus {
         self.entries.append(&mut other.entries);
         self.supplements.append(&mut other.supplements);
     }
+}
+
+/// Returns `facts`, which have one key of `rule`, without their marks and with each event under one identity.
+pub fn remove_surplus_facts(rule: Option<&Rule>, facts: &[Fact]) -> Vec<Fact> {
+    let surplus = find_surplus_entries(rule, facts);
+    let events = facts.iter().filter(|fact| !fact.contribution.is_mark());
+    events.flat_map(|fact| surplus.resolve_fact(fact)).collect()
 }

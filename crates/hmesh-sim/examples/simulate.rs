@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use hmesh_sim::scenarios::{
-    Feature, generate_churn, generate_copies, generate_extended, generate_fleet, generate_large,
-    generate_loaded, generate_random, generate_vessel_outage,
+    Feature, generate_churn, generate_copies, generate_extended, generate_fleet,
+    generate_identities, generate_large, generate_loaded, generate_random, generate_vessel_outage,
 };
 use hmesh_sim::{Report, Scenario, TIMELY_MS, Violation, run_scenario, summarize_latencies};
 use rayon::prelude::*;
@@ -25,6 +25,8 @@ enum ScenarioName {
     Loaded,
     /// Witnesses by node and their copies, 100 a minute, under faults and overload
     Copies,
+    /// The same with renamed hosts and repeat summaries, after up to 30 restarts of a node
+    Identities,
     /// A vessel is cut off while all its nodes restart and a third lose their disks
     VesselOutage,
     /// 5% of the nodes stop each hour
@@ -79,6 +81,7 @@ impl Arguments {
             ScenarioName::Random => generate_random(seed, &self.features),
             ScenarioName::Extended => generate_extended(seed, &self.features),
             ScenarioName::Copies => generate_copies(seed),
+            ScenarioName::Identities => generate_identities(seed),
             ScenarioName::Fleet => generate_fleet(seed),
             ScenarioName::Large => generate_large(seed, &self.features),
             ScenarioName::Loaded => generate_loaded(seed, &self.features),

@@ -7,12 +7,14 @@ use hmesh_proto::{Alert, Position};
 
 use crate::timeline::Timeline;
 use crate::workload::EventKey;
-use crate::{Command, Event, HostIndex, Pack};
+use crate::{Command, Event, HostIndex, LineForm, Pack};
 
 /// One request that reached a process.
 pub struct Submission {
     pub host: HostIndex,
     pub events: Vec<Event>,
+    /// `None` for lines of JSON.
+    pub line_form: Option<LineForm>,
     pub sent_ms: i64,
     /// The pack under which the node matched the events.
     pub pack: Pack,

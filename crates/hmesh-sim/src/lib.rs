@@ -17,6 +17,7 @@ mod responses;
 mod scenario;
 pub mod scenarios;
 mod scheduler;
+mod syslog;
 mod timeline;
 mod topology;
 mod workload;
@@ -29,6 +30,7 @@ pub use network::{CutDirection, Impairment};
 pub use operator::{Command, RevokedKey};
 pub use pack::{Pack, PackChange};
 pub use scenario::{Action, Scenario};
+pub use syslog::LineForm;
 pub use topology::{HostIndex, Topology};
 pub use workload::{Event, RuleKind};
 

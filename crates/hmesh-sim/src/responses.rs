@@ -32,7 +32,7 @@ impl Scenario {
             .actions
             .iter()
             .flat_map(|(time_ms, action)| match action {
-                Action::Send(_, events) => {
+                Action::Send(_, events) | Action::SendLines(_, events, _) => {
                     Vec::from_iter(events.iter().map(|event| (*time_ms, *event)))
                 }
                 _ => Vec::new(),

@@ -4,7 +4,7 @@ use hmesh_store::StoreOptions;
 
 use crate::network::SATELLITE_KBIT_S;
 use crate::scenarios::Feature;
-use crate::{Command, Event, Fault, HostIndex, RuleKind, Topology};
+use crate::{Command, Event, Fault, HostIndex, LineForm, RuleKind, Topology};
 
 /// The deadline of P5 and P6, without the time that the backlog needs.
 const CONVERGENCE_MS: i64 = 30_000;
@@ -18,6 +18,8 @@ const MAX_SMALL_REQUEST_EVENTS: i64 = 100;
 pub enum Action {
     /// Sends events to a node in one request.
     Send(HostIndex, Vec<Event>),
+    /// Like [`Self::Send`], as syslog lines. They are no copies of the events that `Send` delivers.
+    SendLines(HostIndex, Vec<Event>, LineForm),
     /// Asks a node for the score of an event's key at the event's time.
     QueryScore(HostIndex, Event),
     /// Sends an operator's command to a host. It has no effect unless that host runs.
@@ -99,7 +101,7 @@ impl Scenario {
     /// Removes the events, and the queries of their scores, for which `predicate` is false.
     pub fn retain_events(&mut self, predicate: impl Fn(&Event) -> bool) {
         self.actions.retain_mut(|(_, action)| match action {
-            Action::Send(_, events) => {
+            Action::Send(_, events) | Action::SendLines(_, events, _) => {
                 events.retain(&predicate);
                 !events.is_empty()
             }
@@ -131,7 +133,7 @@ impl Scenario {
     pub(crate) fn compute_backlog_ms(&self) -> i64 {
         let mut byte_counts = vec![0; self.topology.get_sites().len()];
         for (_, action) in &self.actions {
-            if let Action::Send(host, events) = action
+            if let Action::Send(host, events) | Action::SendLines(host, events, _) = action
                 && self.topology.is_on_vessel(*host)
             {
                 let event_count = events.len() as i64;

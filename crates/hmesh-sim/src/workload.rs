@@ -285,7 +285,7 @@ impl Event {
             time_ms: EPOCH_MS + self.time_ms,
             matched_rules: if is_recorded { matched_rules } else { 0 },
             values: [self.value, 0, 0],
-            host: self.host,
+            host: (submission.line_form).map_or(self.host, |form| form.get_host(self)),
             node: submission.key_index << HOST_BITS | host as u32,
             site: topology.get_site(host) as u32,
             acknowledged_ms,

@@ -292,11 +292,16 @@ impl<'a> World<'a> {
         let action = &self.scenario.actions[index].1;
         tracing::info!(ms = self.now_ms, id = index, "{action:?}");
         match action {
-            Action::Send(host, _) if self.hosts[*host].process.is_none() => {}
-            Action::Send(host, events) => {
+            Action::Send(host, _) | Action::SendLines(host, ..)
+                if self.hosts[*host].process.is_none() => {}
+            Action::Send(host, events) | Action::SendLines(host, events, _) => {
                 let submission = Submission {
                     host: *host,
                     events: events.clone(),
+                    line_form: match action {
+                        Action::SendLines(.., form) => Some(*form),
+                        _ => None,
+                    },
                     sent_ms: self.now_ms,
                     pack: Pack::default(),
                     publication_index: 0,
@@ -451,7 +456,10 @@ impl<'a> World<'a> {
                     .retain(|event| valid_times_ms.contains(&(EPOCH_MS + event.time_ms)));
                 let mut extractor = Extractor::new(rules.clone());
                 let observations: Vec<_> = (submission.events.iter())
-                    .flat_map(|event| event.extract_observations(&mut extractor))
+                    .flat_map(|event| match submission.line_form {
+                        Some(form) => form.extract_observations(event, &mut extractor, mesh),
+                        None => event.extract_observations(&mut extractor),
+                    })
                     .collect();
                 if tracing::enabled!(tracing::Level::DEBUG) {
                     log_episode_ids(&rules, &observations);

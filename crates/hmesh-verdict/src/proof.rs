@@ -54,6 +54,14 @@ pub struct ProvenFact {
     pub is_revoked: bool,
 }
 
+impl ProvenFact {
+    /// Iterates over the marks of the fact, and then the fact.
+    pub fn iter_marked_facts(&self) -> impl Iterator<Item = Fact> {
+        let marks = (self.observation.iter()).flat_map(|entry| entry.derive_marks(&self.fact));
+        marks.chain([self.fact.clone()])
+    }
+}
+
 impl ChunkProof {
     fn iter_entries(&self) -> impl Iterator<Item = (Position, &[u8])> {
         (0..CHUNK_ENTRIES as u8)
@@ -80,18 +88,7 @@ impl ChunkProof {
 
 /// Removes and returns the facts that count an event a second time, according to their entries' marks.
 pub(crate) fn extract_surplus_facts(rule: &Rule, facts: &mut Vec<ProvenFact>) -> Vec<ProvenFact> {
-    let mut marked = Vec::new();
-    for ProvenFact {
-        fact, observation, ..
-    } in facts.iter()
-    {
-        marked.extend(
-            observation
-                .iter()
-                .flat_map(|entry| entry.derive_marks(fact)),
-        );
-        marked.push(fact.clone());
-    }
+    let marked = Vec::from_iter(facts.iter().flat_map(ProvenFact::iter_marked_facts));
     let surplus = hmesh_correlate::find_surplus_entries(Some(rule), &marked);
     Vec::from_iter(facts.extract_if(.., |proven| surplus.contains(&proven.fact.source)))
 }

@@ -92,6 +92,11 @@ impl<'a> NodeLog<'a> {
                         event_count += 1;
                         unrecognised_counts.add_event(&event);
                         extractor.extract_observations(&event, &mut observations);
+                        if !observations.is_empty()
+                            && let Some(summary) = event.record_match()
+                        {
+                            hmesh_correlate::mark_repeats(&summary, observations.iter_mut());
+                        }
                     }
                     Err(error) => rejections.report_line(self.path, line_number, error),
                 },
@@ -99,7 +104,7 @@ impl<'a> NodeLog<'a> {
             }
             for observation in observations.drain(..) {
                 let start = facts.len();
-                rules.derive_facts(&observation, &origin, &mut facts);
+                rules.derive_indexed_facts(&observation, &origin, &mut facts);
                 if (facts[start..].iter())
                     .any(|fact| followed_rules.contains(&fact.contribution.key.rule))
                 {
@@ -108,10 +113,11 @@ impl<'a> NodeLog<'a> {
                 origin.source.sequence += 1;
             }
         }
+        let contributions = facts.iter().filter(|fact| !fact.contribution.is_mark());
         progress.suspend(|| {
             eprintln!(
                 "{}: events: {event_count}, observations: {}, contributions: {}, rejected lines: {}",
-                self.path.display(), origin.source.sequence, facts.len(), rejections.count
+                self.path.display(), origin.source.sequence, contributions.count(), rejections.count
             );
             if !unrecognised_counts.is_empty() {
                 eprintln!("{}: {unrecognised_counts}", self.path.display());

@@ -240,9 +240,10 @@ fn remove_surplus_facts(rules: &RuleSet, facts: &mut Vec<Fact>) {
     let mut counted = Vec::with_capacity(facts.len());
     for facts in facts.chunk_by(|left, right| left.contribution.key == right.contribution.key) {
         let rule = rules.get_rule(facts[0].contribution.key.rule);
-        let surplus = hmesh_correlate::find_surplus_entries(rule.map(|rule| &**rule), facts);
-        let events = facts.iter().filter(|fact| !fact.contribution.is_mark());
-        counted.extend(events.flat_map(|fact| surplus.resolve_fact(fact)));
+        counted.extend(hmesh_correlate::remove_surplus_facts(
+            rule.map(|rule| &**rule),
+            facts,
+        ));
     }
     *facts = counted;
 }

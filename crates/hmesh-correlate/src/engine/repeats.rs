@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Engine;
 use crate::busy_keys::{BUSY_FACT_COUNT, BusyKeys};
-use crate::marks::{LineId, LineMatcher};
-use crate::observation::REPEAT_MARK_TAG;
+use crate::marks::{LineId, LineMatcher, mark_repeats};
 use crate::{Fact, Key, Observation, ObservationOrigin, VALID_TIMES_MS};
 
 /// Bounds each read for one summary of a busy key.
@@ -133,10 +132,12 @@ impl Engine {
         };
         self.adopt_stored_copies(summary, &is_other_host, origin, fetched, busy_keys, repeats);
         if !has_other_host.get() {
-            let mark = summary.encode_mark();
-            (repeats.iter_mut())
-                .filter(|repeat| repeat.time_ms == summary_ms)
-                .for_each(|repeat| repeat.add_mark(REPEAT_MARK_TAG, &mark));
+            mark_repeats(
+                summary,
+                repeats
+                    .iter_mut()
+                    .filter(|repeat| repeat.time_ms == summary_ms),
+            );
         }
     }
 

@@ -23,8 +23,8 @@ pub struct SurplusSearch {
 }
 
 impl SurplusSearch {
-    /// Pairs the facts of `key` in `times`, if one in `marked_times` has a mark. `marks` are those that
-    /// the caller knows, which the index may lack.
+    /// Pairs the facts of `key` in `times`, if one in `marked_times` has a mark. `marks` are the marks
+    /// and other facts that the caller knows, which the index may lack.
     pub fn new(key: &Key, times: Range<i64>, marked_times: Range<i64>, marks: Vec<Fact>) -> Self {
         let starts_ms = (marks.iter()).filter_map(|mark| find_paired_start_ms(&mark.contribution));
         Self {

@@ -706,6 +706,8 @@ impl<'a> Generator<'a> {
             events.into_iter().collect()
         });
         let scopes = [
+            crate::CopyScope::FleetIndexes(Some(site)),
+            crate::CopyScope::SiteIndex(site),
             Fleet(site),
             Site(site),
             Mirror(site),
@@ -717,6 +719,7 @@ impl<'a> Generator<'a> {
             other_events,
             known: self.generate_coverage(),
             suspects: self.generate_list(Self::generate_node),
+            marks: self.generate_list(Self::generate_contribution),
             scope: self.choose_value(&scopes),
             timeout_ms: self.choose_value(&[2000, 0, i64::MIN, i64::MAX]),
             summary: self

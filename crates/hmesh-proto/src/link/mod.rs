@@ -138,6 +138,11 @@ impl Links {
         });
     }
 
+    /// Whether a message that is sent on `connection` now is kept until the handshake, if that has yet to end.
+    pub fn has_queue_room(&self, connection: ConnectionId) -> bool {
+        (self.links.get(&connection)).is_some_and(|link| link.queued.len() < MAX_QUEUED_MESSAGES)
+    }
+
     pub fn send(&mut self, connection: ConnectionId, message: Message) {
         let Some(link) = self.links.get_mut(&connection) else {
             return;

@@ -439,6 +439,12 @@ impl Mesh {
             SiteMessage::Lagging => {
                 broadcast_lag(&mut self.context, &self.replicator, Some(connection))
             }
+            SiteMessage::RequestLogRanges => self
+                .lag_monitor
+                .send_log_ranges(&mut self.context, connection),
+            SiteMessage::LogRanges { hash, ranges } => {
+                (self.lag_monitor).handle_log_ranges(&self.context, peer.node, hash, ranges)
+            }
             SiteMessage::FoundHosts(hosts) => self.host_search.handle_answer(hosts),
             SiteMessage::RequestSummary => handle_summary_request(&mut self.context, connection),
             SiteMessage::Floor(floor_ms) => {

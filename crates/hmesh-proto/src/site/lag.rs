@@ -5,7 +5,10 @@
 //! [`MAX_DELAY_MS`] tells the whole site, which then reports a backlog to the others. So does a node whose
 //! live messages are late, that has no parent in the tree, or that a member refuses.
 //!
-//! That report tells owners which vessels to ask, and how long to await a site. A site's own answer rests on no absence of a signal:
+//! If a probe has no room for all ranges, it also has a hash of them. A holder then fetches the list, and takes no
+//! report for complete before it has that.
+//!
+//! The report of a backlog tells owners which vessels to ask, and how long to await a site. A site's own answer rests on no absence of a signal:
 //! [`LagMonitor::poll_lagging_members`] has each member confirm its log ends.
 //! journal/design/awaiting-copies.md has the alternatives.
 
@@ -17,7 +20,7 @@ use hmesh_identity::{NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, LAG_DURATION_MS};
-use crate::encoding::{encode, take_value};
+use crate::encoding::{compute_hash, encode, take_value};
 use crate::link::{LinkKind, is_dialled};
 use crate::log::{Coverage, LogId, Position, Stream};
 use crate::site::membership::ProbeTrailer;
@@ -40,18 +43,21 @@ const POLL_INTERVAL_MS: i64 = 1000;
 pub const REPORT_TIMEOUT_MS: i64 = 100;
 /// Several round trips inside a site.
 const RETURN_TIMEOUT_MS: i64 = 20;
-/// A node starts a log at each start.
+/// The ranges in one probe. A node starts a log at each start.
 const MAX_RANGES: usize = 8;
 /// The interval at which the reported ranges are read from the logs again.
 const REFRESH_INTERVAL_MS: i64 = 30_000;
 /// A stand-in or a node with a floor has an entry that is newer than this, whatever its event time.
 const RECENT_ENTRY_MS: i64 = 120_000;
 
-/// The evidence that a node has acknowledged.
+/// Ranges of one node's evidence logs, each with the epoch of its log.
+type LogRanges = Vec<(u64, Range<u64>)>;
+
+/// The evidence that a node has acknowledged. If it omits ranges, their hash follows it in a probe.
 #[derive(Default, Serialize, Deserialize)]
 struct LogReport {
-    /// The epochs and held ranges of its evidence logs, the newest first.
-    ranges: Vec<(u64, Range<u64>)>,
+    /// The epochs and held ranges of its evidence logs, those of the open log first.
+    ranges: LogRanges,
     /// Whether the first range has grown within [`RECENT_ENTRY_MS`].
     is_recent: bool,
 }
@@ -66,6 +72,13 @@ struct MissingEntries {
     requested_ms: Option<i64>,
 }
 
+/// What this node still lacks of a member's [`SiteMessage::LogRanges`].
+struct FetchedRanges {
+    hash: u64,
+    missing: Coverage,
+    received_ms: i64,
+}
+
 #[derive(Default)]
 struct MemberProgress {
     /// This node has the evidence that the member had acknowledged at this time.
@@ -76,9 +89,37 @@ struct MemberProgress {
     holes: Coverage,
     reported_ms: i64,
     polled_ms: Option<i64>,
+    fetched: Option<FetchedRanges>,
+    /// When its ranges were last requested.
+    fetch_started_ms: Option<i64>,
 }
 
 impl MemberProgress {
+    /// Returns what this node lacks of the ranges of `node` that have `hash`, or `None` until it has fetched them.
+    fn poll_fetched_ranges(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        hash: u64,
+    ) -> Option<&Coverage> {
+        let clock_ms = context.clock_ms;
+        let mut fetched = self.fetched.as_mut().filter(|fetched| fetched.hash == hash);
+        // The member may have deleted the missing entries since.
+        let is_current = fetched.as_mut().is_some_and(|fetched| {
+            context.logs.retain_missing(&mut fetched.missing);
+            fetched.missing.is_empty() || clock_ms - fetched.received_ms < REFRESH_INTERVAL_MS
+        });
+        if !is_current
+            && self.fetch_started_ms <= Some(clock_ms - POLL_INTERVAL_MS - context.links.slack_ms)
+            && let Some(address) = context.membership.get_address(node)
+        {
+            self.fetch_started_ms = Some(clock_ms);
+            let connection = context.links.dial_link(address, LinkKind::Site);
+            (context.links).send(connection, Message::Site(SiteMessage::RequestLogRanges));
+        }
+        fetched.map(|fetched| &fetched.missing)
+    }
+
     fn remove_received(&mut self, context: &Context) {
         let complete = self.missing.take_if(|missing| {
             context.logs.retain_missing(&mut missing.positions);
@@ -99,6 +140,8 @@ impl MemberProgress {
 pub struct LagMonitor {
     members: BTreeMap<NodeId, MemberProgress>,
     report: LogReport,
+    /// If `report` has only some of the ranges: the hash of the ends of the closed logs, and all ranges.
+    all_ranges: Option<(u64, LogRanges)>,
     next_refresh_ms: i64,
     recent_until_ms: i64,
     /// The number of responsive members at the last reconciliation.
@@ -233,6 +276,12 @@ impl LagMonitor {
                 let range = last.map_or(sequence..sequence, |index| ranges.remove(index).1);
                 ranges.insert(0, (epoch, range));
             }
+            // Expiry moves the starts all the time, and adds no entry.
+            let mut ends =
+                BTreeMap::from_iter(ranges.iter().map(|(epoch, range)| (*epoch, range.end)));
+            ends.retain(|epoch, _| Some(*epoch) != end.unzip().0);
+            self.all_ranges =
+                (ranges.len() > MAX_RANGES).then(|| (compute_hash(&ends), ranges.clone()));
             ranges.truncate(MAX_RANGES);
         }
         if let Some(((_, range), (_, sequence))) = ranges.first_mut().zip(end) {
@@ -242,21 +291,76 @@ impl LagMonitor {
             }
         }
         self.report.is_recent = context.clock_ms < self.recent_until_ms;
-        context.membership.trailer = encode(&self.report);
+        context.membership.trailer = match &self.all_ranges {
+            Some((hash, _)) => encode(&(&self.report, hash)),
+            None => encode(&self.report),
+        };
     }
 
-    fn handle_report(&mut self, context: &Context, trailer: ProbeTrailer) {
-        let report: LogReport = take_value(&mut &trailer.bytes[..]).unwrap_or_default();
+    pub fn send_log_ranges(&self, context: &mut Context, connection: ConnectionId) {
+        if let Some((hash, ranges)) = self.all_ranges.clone() {
+            let message = SiteMessage::LogRanges { hash, ranges };
+            context.links.send(connection, Message::Site(message));
+        }
+    }
+
+    pub fn handle_log_ranges(
+        &mut self,
+        context: &Context,
+        node: NodeId,
+        hash: u64,
+        ranges: LogRanges,
+    ) {
+        if let Some(member) = self.members.get_mut(&node) {
+            let ranges = ranges.into_iter().filter(|(_, range)| !range.is_empty());
+            let ranges =
+                ranges.map(|(epoch, range)| (get_evidence_log(context, node, epoch), range));
+            member.fetched = Some(FetchedRanges {
+                hash,
+                missing: ranges.collect(),
+                received_ms: context.clock_ms,
+            });
+        }
+    }
+
+    fn handle_report(&mut self, context: &mut Context, mut trailer: ProbeTrailer) {
+        let mut bytes = &trailer.bytes[..];
+        // Release 0.2 sends no report.
+        let report = match bytes.is_empty() {
+            true => Some(LogReport::default()),
+            false => take_value::<LogReport>(&mut bytes),
+        };
+        let Some(report) = report else {
+            return;
+        };
+        let member = self.members.entry(trailer.sender).or_default();
+        let mut fetched = Coverage::default();
+        if let Some(hash) =
+            take_value(&mut bytes).filter(|_| context.logs.has_history_from(i64::MIN))
+        {
+            match member.poll_fetched_ranges(context, trailer.sender, hash) {
+                Some(missing) => fetched = missing.clone(),
+                // Such a report confirms nothing, and what was missing stays so.
+                None => {
+                    trailer.requested_ms = None;
+                    fetched.extend(
+                        member
+                            .fetched
+                            .iter()
+                            .flat_map(|former| former.missing.iter()),
+                    );
+                }
+            }
+        }
         let ranges = (report.ranges.into_iter().take(MAX_RANGES))
             .map(|(epoch, range)| (get_evidence_log(context, trailer.sender, epoch), range))
             .filter(|(_, range)| !range.is_empty());
-        let mut reported: Coverage = ranges.clone().collect();
+        let mut reported: Coverage = ranges.clone().chain(fetched.iter()).collect();
         reported.subtract(&context.logs.revoked);
         let newest = (ranges.take(report.is_recent.into()).next()).map(|(log, range)| Position {
             log,
             sequence: range.end - 1,
         });
-        let member = self.members.entry(trailer.sender).or_default();
         member.holes = member.holes.select_common(&reported);
         reported.subtract(&member.holes);
         let mut positions = reported.clone();

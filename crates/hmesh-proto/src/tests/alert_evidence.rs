@@ -553,3 +553,43 @@ fn the_evidence_of_an_alert_with_a_voided_source_verifies_no_alert() {
             .all(|(alert, _)| alert.revoked && !alert.verified)
     );
 }
+
+#[test]
+fn an_alert_that_needs_a_marked_alert_is_marked_and_cleared_with_it() {
+    for is_marked_first in [true, false] {
+        let mut fleet = Fleet::start_with_followers();
+        let count_marks = |fleet: &Fleet, rule: &str| {
+            let marks = &fleet.hosts[fleet.console].single_sources;
+            let alerts = fleet.find_rule_alerts(fleet.console, rule).into_iter();
+            let ids = BTreeSet::from_iter(alerts.map(|(alert, _)| alert.id));
+            ids.iter().filter(|id| marks.contains_key(*id)).count()
+        };
+        let failures = ["root", "anna", "bert"]
+            .map(|user| fleet.extract_action(0, "failure", user, fleet.now.unix_ms));
+        for (host, observations) in [0, 0, 1].into_iter().zip(&failures) {
+            fleet.submit_observations(host, observations);
+        }
+        fleet.wait_for_rule_alert(fleet.console, "spray", TIMELY_MS);
+        if !is_marked_first {
+            fleet.submit_success(0, "anna");
+            fleet.wait_for_rule_alert(fleet.console, "takeover", TIMELY_MS);
+            fleet.run_for(30_000);
+        }
+        fleet.submit_observations(0, &failures[2]);
+        fleet.run_until(REPAIR_MS, |fleet| count_marks(fleet, "spray") == 1);
+        if is_marked_first {
+            fleet.submit_success(0, "anna");
+        }
+        fleet.run_until(REPAIR_MS, |fleet| {
+            ["takeover", "hosts"].map(|rule| count_marks(fleet, rule)) == [1, 1]
+        });
+        fleet.run_for(REPAIR_MS);
+        fleet.restart_host(fleet.console);
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(count_marks(&fleet, "takeover"), 1);
+        fleet.submit_action(1, "failure", "carl", fleet.now.unix_ms);
+        fleet.run_until(REPAIR_MS, |fleet| {
+            fleet.hosts[fleet.console].single_sources.is_empty()
+        });
+    }
+}

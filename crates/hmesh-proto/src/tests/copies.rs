@@ -186,3 +186,44 @@ fn signed_copies_hide_an_episode_without_two_hosts_only_until_their_node_is_revo
     fleet.submit_command(fleet.console, command).unwrap();
     fleet.expect_alert(&key, REPAIR_MS);
 }
+
+#[test]
+fn a_burst_of_requests_reaches_a_member_that_had_no_link() {
+    const REQUEST_COUNT: u64 = 200;
+    let mut fleet = Fleet::start_with_leaves(&[("port", 12)]);
+    let has_link = |from, to| !fleet.network.find_endpoints(from, to).is_empty();
+    let find_peer = |is_linked| (0..11).find(|peer| has_link(11, *peer) == is_linked);
+    let (asker, origin) = (find_peer(true).unwrap(), find_peer(false).unwrap());
+    let answer_count = Rc::new(Cell::new(0));
+    let counted = answer_count.clone();
+    fleet.add_filter(origin, move |_, payload| {
+        let is_answer = matches!(payload, Payload::Message(Message::LookupAnswer(..)));
+        counted.set(counted.get() + u64::from(is_answer));
+        true
+    });
+    let (key, identity) = (build_key(SMALL_RULE, "target"), fleet.get_identity(origin));
+    let (site, node) = (identity.site, identity.node);
+    let endpoint = fleet.network.find_endpoints(asker, 11)[0];
+    for id in 0..REQUEST_COUNT {
+        let query = crate::CopyQuery {
+            events: [build_contributions(&key, [0])[0].get_event_id()].into(),
+            key: key.clone(),
+            other_events: Default::default(),
+            known: Default::default(),
+            suspects: Vec::new(),
+            scope: crate::CopyScope::Node(site, node),
+            timeout_ms: 2000,
+            summary: None,
+            marks: Vec::new(),
+        };
+        let message = Message::RequestLookup {
+            request: crate::RequestId(id),
+            site,
+            node: None,
+            lookup: Box::new(crate::Lookup::Copies(query)),
+        };
+        fleet.send_payload(endpoint, Payload::Message(message));
+    }
+    fleet.run_for(1000);
+    assert_eq!(answer_count.get(), REQUEST_COUNT);
+}

@@ -14,7 +14,11 @@ fn format_line(index: u32, second: u32, is_summary: bool) -> String {
     format!("Jan  8 10:{index:02}:{second:02} crane-7 sshd[41]: {message}")
 }
 
-fn submit_lines(fleet: &mut Fleet, host: HostIndex, lines: impl Iterator<Item = String>) {
+pub(super) fn submit_lines(
+    fleet: &mut Fleet,
+    host: HostIndex,
+    lines: impl Iterator<Item = String>,
+) {
     let mut sources = build_rule_pack(&[(SMALL_RULE, 3)]);
     sources[0].text = (sources[0].text).replace("event.action: small", "event.outcome: failure");
     let mut extractor = Extractor::new(RuleSet::compile(&sources).unwrap().into());

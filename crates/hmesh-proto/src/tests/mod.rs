@@ -4,6 +4,7 @@
 
 mod abandoned_searches;
 mod alert_evidence;
+mod aliases;
 mod archives;
 mod arrivals;
 mod backlog_wait;
@@ -35,6 +36,7 @@ mod metered_uplink;
 mod monitoring;
 mod networks;
 mod notices;
+mod other_identities;
 mod pack_transfer;
 mod partial_views;
 mod parts;

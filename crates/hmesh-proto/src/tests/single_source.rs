@@ -10,12 +10,12 @@ use super::*;
 const MARK_DEADLINE_MS: i64 = 30_000;
 
 /// Returns the nodes that the console has reported as the single source of an alert.
-fn list_single_sources(fleet: &Fleet) -> Vec<String> {
+pub(super) fn list_single_sources(fleet: &Fleet) -> Vec<String> {
     Vec::from_iter((fleet.hosts[fleet.console].single_sources.values()).cloned())
 }
 
 #[track_caller]
-fn expect_single_source(fleet: &mut Fleet, host: HostIndex) {
+pub(super) fn expect_single_source(fleet: &mut Fleet, host: HostIndex) {
     fleet.run_until(MARK_DEADLINE_MS, |fleet| {
         !list_single_sources(fleet).is_empty()
     });
@@ -285,4 +285,24 @@ fn an_alert_is_marked_while_its_stream_reaches_the_other_collector_first() {
         list_single_sources(&fleet),
         [fleet.get_identity(0).name.clone()]
     );
+}
+
+#[test]
+fn an_alert_of_a_site_local_key_is_marked() {
+    for site in ["port-a", "vessel"] {
+        let mut fleet = Fleet::start(&[(site, 2), ("port-b", 1)]);
+        let mut sources = build_rule_pack(&[(SMALL_RULE, 3)]);
+        sources[0].text = (sources[0].text).replace("[user.name]", "[user.name, hmesh.site]");
+        let command = ControlCommand::PublishRules(sources);
+        fleet.submit_command(fleet.console, command).unwrap();
+        fleet.run_for(TIMELY_MS);
+        submit_host_events(&mut fleet, 0, ONE_HOST, 0..2);
+        submit_host_events(&mut fleet, 1, ONE_HOST, 2..3);
+        fleet.run_for(TIMELY_MS);
+        submit_host_events(&mut fleet, 0, ONE_HOST, 2..3);
+        let expected = [fleet.get_identity(0).name.clone()];
+        fleet.run_until(MARK_DEADLINE_MS, |fleet| {
+            list_single_sources(fleet) == expected
+        });
+    }
 }

@@ -166,3 +166,24 @@ fn a_small_server_delivers_many_deleted_verdicts_in_time() {
         "deleted verdicts take over 30 s to reach the console"
     );
 }
+
+#[test]
+fn a_small_server_leaves_a_request_for_deleted_copies_to_an_archive() {
+    use super::partial_views::{ONE_HOST, submit_host_events};
+    let key = build_key(SMALL_RULE, "target");
+    for copied_host in [ONE_HOST, Some("relay")] {
+        let mut fleet = start_fleet(&[("port-a", 4), ("port-b", 2)]);
+        submit_host_events(&mut fleet, ARCHIVE, ONE_HOST, 0..3);
+        fleet.submit_events(ARCHIVE, &build_key(LARGE_RULE, "filler"), 0..61);
+        fleet.run_for(REPAIR_MS);
+        set_usage_percent(&mut fleet, 85);
+        fleet.run_for(2 * REPAIR_MS);
+        let index = &mut fleet.get_mesh(SMALL).replicas;
+        let site = hmesh_identity::SiteId::from_name("port-a");
+        let facts = (index.get_engine(&site).unwrap()).load_facts(&key, 0..i64::MAX >> 4, 3);
+        assert_eq!(facts, []);
+        submit_host_events(&mut fleet, 4, copied_host, 0..2);
+        submit_host_events(&mut fleet, 5, ONE_HOST, 2..3);
+        fleet.expect_no_alert(&key, REPAIR_MS);
+    }
+}

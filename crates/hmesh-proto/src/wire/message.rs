@@ -245,6 +245,14 @@ pub enum SiteMessage {
     /// Asks for the receiver's own facts and chunks. The sender waits for the reply before it asks again.
     RequestHistory(super::HistoryRequest),
     History(super::HistoryReply),
+    /// Asks for the ranges of the receiver's evidence logs, of which its probes have room for only a part.
+    RequestLogRanges,
+    LogRanges {
+        /// The hash that the sender's probes carry.
+        hash: u64,
+        /// Each with the epoch of its log.
+        ranges: Vec<(u64, std::ops::Range<u64>)>,
+    },
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

@@ -19,3 +19,6 @@ pub use hmesh_log::{Decoder, Encoder};
 
 pub use self::sketch::{CELL_BYTES, Sketch};
 pub use self::summary::*;
+
+/// A request for copies carries the marks of this many summaries and dated lines.
+pub const MAX_MARKS: usize = 512;

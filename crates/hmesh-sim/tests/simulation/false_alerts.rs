@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hmesh_sim::scenarios::{Feature, generate_copies, generate_random};
 use hmesh_sim::{
-    Action, CutDirection, Event, Fault, HostFault, HostIndex, RuleKind, Scenario, TIMELY_MS,
+    Action, Crash, CutDirection, Event, Fault, HostFault, HostIndex, RuleKind, Scenario, TIMELY_MS,
     Target, Topology, run_scenario,
 };
 
@@ -82,6 +82,31 @@ fn send_events(scenario: &mut Scenario, sent_ms: i64, node: HostIndex, ids: Rang
         host: Default::default(),
     });
     (scenario.actions).push((sent_ms, Action::Send(node, events.collect())));
+}
+
+/// Node 2 starts a log at each of 20 restarts, and its backlog is slow after the last one.
+#[test]
+fn a_member_with_more_logs_than_a_probe_lists_is_not_confirmed_by_it() {
+    for seed in 0..4 {
+        let mut scenario = build_witness_scenario(Topology::new(&[3], &[]), [0, 1], 244_000);
+        scenario.seed = seed;
+        let crash = Fault::Host(Target::Host(2), HostFault::Crash(Crash::Kill, None));
+        for index in 0..20 {
+            let time_ms = 15_000 + index * 10_000;
+            send_events(
+                &mut scenario,
+                time_ms,
+                2,
+                8 + index as u64..9 + index as u64,
+            );
+            scenario.add_fault(time_ms + 1000, 500, crash.clone());
+        }
+        let saturation = Fault::Saturate([2].into(), CutDirection::Outbound, 45_000);
+        scenario.add_fault(230_000, 70_000, saturation);
+        send_events(&mut scenario, 231_000, 2, 0..8);
+        scenario.add_fault(232_000, 500, crash);
+        assert_no_false_alert(scenario);
+    }
 }
 
 /// journal/bugs/detection/N160-new-route-found-after-the-probe-timeout.md. A cut leaves two nodes of a vessel with

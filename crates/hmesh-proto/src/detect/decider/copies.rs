@@ -2,11 +2,14 @@
 //! flooded node withholds them, and a site's index has none of another site. The request also finds the
 //! copies that replication has yet to deliver. Only a reachable node that answers nothing times out.
 
+use std::task::Poll;
+
 use hmesh_api::{CopyCheck, RequestId};
 
 use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
 use super::gaps::GapCause;
 use super::prover::Proving;
+use super::repeats::poll_surplus_exclusion;
 use super::search::{classify_sources, collect_gaps};
 use super::steps::{Next, Parts, schedule_state};
 use super::waits::{
@@ -73,8 +76,29 @@ impl Decider {
         }
     }
 
-    /// Writes the verdict, unless the copies have refuted the witness or may yet do so.
+    /// Pairs the witness's entries with those in the answer, and applies the answer if all of them still count.
     pub(super) fn conclude_copy_request(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key: &CandidateKey,
+        candidate: &mut Candidate,
+        (mut proving, request, requested_ms): (Box<Proving>, RequestId, i64),
+    ) -> Next {
+        if !proving.copy_check.paired_facts.is_empty() {
+            let state = match poll_surplus_exclusion(parts, key, candidate, &mut proving) {
+                Poll::Pending => State::AwaitingCopies(proving, request, requested_ms),
+                Poll::Ready(true) => State::Queued,
+                Poll::Ready(false) => {
+                    return self.apply_copy_check(parts, key, candidate, *proving);
+                }
+            };
+            return schedule_state(state, parts.context.clock_ms);
+        }
+        self.apply_copy_check(parts, key, candidate, *proving)
+    }
+
+    /// Writes the verdict, unless the copies have refuted the witness or may yet do so.
+    fn apply_copy_check(
         &mut self,
         parts: &mut Parts<'_>,
         key @ (tier, _): &CandidateKey,

@@ -11,10 +11,17 @@ use super::prover::Proving;
 use super::steps::Parts;
 use crate::log::decode_observation;
 
-/// Starts with the marks in the proof, so that a feed cannot hide those.
-fn start_surplus_search((_, episode): &CandidateKey, proving: &Proving) -> SurplusSearch {
+/// Starts with the marks in the proof, so that a feed cannot hide those, and with what other sites have answered.
+fn start_surplus_search(
+    (_, episode): &CandidateKey,
+    candidate: &Candidate,
+    proving: &Proving,
+) -> SurplusSearch {
     let entries = BTreeMap::from_iter(proving.proof.iter_entries());
-    let mut marks = Vec::new();
+    let mut marks = proving.copy_check.paired_facts.clone();
+    if let Some(attempts) = &candidate.attempts {
+        marks.retain(|fact| !attempts.surplus.contains(&fact.source));
+    }
     for fact in &proving.witness.facts {
         let entry = entries.get(&fact.source.into());
         if let Some(observation) = entry.and_then(|entry| decode_observation(entry)) {
@@ -40,7 +47,7 @@ pub(super) fn poll_surplus_exclusion(
         return Poll::Ready(false);
     };
     let search = (proving.surplus_search.take())
-        .unwrap_or_else(|| start_surplus_search(key, proving).into());
+        .unwrap_or_else(|| start_surplus_search(key, candidate, proving).into());
     let logs = &parts.context.logs;
     let is_valid = |source: &Source| {
         !logs.is_invalid_or_revoked((*source).into()) && candidate.is_provable(source)

@@ -54,14 +54,17 @@ fn is_watched(ring: &RingOwner, episode: &Episode) -> bool {
 
 /// Whether the ring must not decide from a part of its watch's stored facts. All of them may confirm
 /// a sampled verdict, and they show whether an episode from before its rule's last change alerts.
+/// Those as old as the witness's two hosts may show that they are aliases.
 fn must_load_watch(parts: &Parts<'_>, episode: &Episode, rule: &Rule, witness: &Witness) -> bool {
     let verdicts = &parts.replicas.verdicts;
-    parts
-        .ring
-        .check_summaries(|summaries| (summaries.find_loading_end_ms(episode)).is_some())
-        && (rule.definition().changed_ms > Some(witness.time_ms)
+    let owner = parts.ring.get_owner();
+    (owner.and_then(|owner| owner.summaries.find_loading_end_ms(episode))).is_some_and(|end_ms| {
+        rule.definition().changed_ms > Some(witness.time_ms)
             || !verdicts.find_logged(episode).is_empty()
-            || !verdicts.find_from_feeds(episode).is_empty())
+            || !verdicts.find_from_feeds(episode).is_empty()
+            || (rule.find_host_pair_start_ms(&episode.key, witness.time_ms, &witness.facts))
+                .is_some_and(|start_ms| start_ms < end_ms)
+    })
 }
 
 /// Sends the missing proof requests of `proving`, and schedules its next step.
@@ -85,6 +88,10 @@ fn schedule_masked(parts: &Parts<'_>, candidate: &mut Candidate) -> Next {
     };
     let sources = std::mem::take(&mut attempts.unproven_sources);
     let sites = std::mem::take(&mut attempts.unproven_sites);
+    // Its next witness has other evidence, whose gaps it has not awaited.
+    if sources.is_empty() && sites.is_empty() {
+        attempts.timers = Default::default();
+    }
     // A site without a feed is tried again when the feed returns.
     if sources.is_empty() && (sites.iter()).all(|site| ring.get_feed_link(*site).is_none()) {
         return Some((State::Masked, None));
@@ -175,8 +182,9 @@ impl Decider {
                 continue_search(parts, &self.audits, key, candidate, &rule, search)
             }
             State::Proving(proving) => return self.advance_proving(parts, key, candidate, proving),
-            State::AwaitingCopies(proving, ..) => {
-                return self.conclude_copy_request(parts, key, candidate, *proving);
+            State::AwaitingCopies(proving, request, requested_ms) => {
+                let request = (proving, request, requested_ms);
+                return self.conclude_copy_request(parts, key, candidate, request);
             }
             State::LeftToRing if !candidate.has_new_facts => {
                 return defer_candidate(context, episode, candidate, GapCause::UnindexedCopies);

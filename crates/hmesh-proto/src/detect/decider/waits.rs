@@ -77,7 +77,7 @@ pub(super) enum WaitReason {
     CopyInTransit,
     /// The site that has all evidence decides in time, and its feed is still catching up.
     SiteFeed,
-    /// The watch has yet to load facts that may confirm a sampled verdict, or that a former rule used.
+    /// The watch has yet to load facts that may confirm a sampled verdict, that a former rule used, or with aliases.
     WatchLoading,
     /// The rule has so many candidates that the higher ranks get more time.
     Storm,

@@ -2,6 +2,7 @@
 
 mod completion;
 mod followed;
+mod marked_alerts;
 mod recheck_schedule;
 mod single_source;
 

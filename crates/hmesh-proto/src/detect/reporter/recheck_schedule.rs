@@ -1,5 +1,5 @@
-//! When a console asks again for the copies of an alert that has two sources only by node: soon after
-//! it arrives, and whenever a site regains something that it lacked at the decision. The checks of
+//! When a console asks again for the copies of an alert: soon after it arrives,
+//! and whenever a site regains something that it lacked at the decision. The checks of
 //! a marked alert continue until its mark is cleared.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,10 +9,9 @@ use hmesh_identity::SiteId;
 use crate::context::{Context, get_received_site_status, is_site_status_fresh};
 use crate::log::{Coverage, Position, Stream};
 
-const STATE_NAME: &str = "alerts-by-node";
 const STORE_INTERVAL_MS: i64 = 15_000;
 /// Beyond this, the oldest alerts are not checked again.
-const MAX_ALERTS: usize = 8192;
+pub const MAX_ALERTS: usize = 8192;
 /// The delays of the rounds that follow an alert or a return, each from the previous one. The later
 /// ones cover a lost request, and the backlog inside a site, which no report shows.
 const ROUND_DELAYS_MS: [i64; 4] = [8000, 15_000, 60_000, 600_000];
@@ -52,6 +51,8 @@ struct SiteState {
 
 #[derive(Default)]
 pub struct RecheckSchedule {
+    /// The name under which the alerts are stored.
+    state_name: &'static str,
     alerts: BTreeSet<AlertKey>,
     /// The positions in `alerts`.
     positions: BTreeSet<Position>,
@@ -69,6 +70,21 @@ pub struct RecheckSchedule {
 }
 
 impl RecheckSchedule {
+    pub fn new(state_name: &'static str) -> Self {
+        Self {
+            state_name,
+            ..Self::default()
+        }
+    }
+
+    pub fn has_alert(&self, alert: &AlertKey) -> bool {
+        self.alerts.contains(alert)
+    }
+
+    pub fn add_extra_check(&mut self, alert: AlertKey, due_ms: i64) {
+        self.fleet_checks.insert((due_ms, alert, EXTRA_ROUND));
+    }
+
     pub fn record_examined(&mut self, position: Position) {
         self.examined.insert_position(position);
         self.is_changed = true;
@@ -136,7 +152,7 @@ impl RecheckSchedule {
         if self.loaded_ms.is_none() {
             self.loaded_ms = Some(clock_ms);
             let (positions, examined, marks): (BTreeSet<Position>, Coverage, _) =
-                context.load_state(STATE_NAME);
+                context.load_state(self.state_name);
             self.marks = marks;
             self.examined.extend(examined.iter());
             let held = context.logs.held.iter();
@@ -154,7 +170,10 @@ impl RecheckSchedule {
         if self.is_changed && clock_ms >= self.next_store_ms {
             (self.is_changed, self.next_store_ms) = (false, clock_ms + STORE_INTERVAL_MS);
             self.examined = self.examined.select_common(&context.logs.held);
-            context.store_state(STATE_NAME, &(&self.positions, &self.examined, &self.marks));
+            context.store_state(
+                self.state_name,
+                &(&self.positions, &self.examined, &self.marks),
+            );
         }
         for site in context.directory.list_sites() {
             let Some((status, time_ms)) = get_received_site_status(context, site) else {

@@ -44,7 +44,11 @@ impl SummaryOwner {
             .filter(|_| rule.get_evidence_times(&episode).start <= times.start);
         let mut sites = self.list_feed_sites(&feeds);
         sites.retain(|site| {
-            watch.and_then(|watch| watch.sites.get(site)?.end) != Some(PageEnd::Complete)
+            let progress = watch.and_then(|watch| watch.sites.get(site));
+            !progress.is_some_and(|progress| match progress.end {
+                Some(PageEnd::Unfinished) => progress.oldest_ms.is_some_and(|ms| ms < times.start),
+                end => end == Some(PageEnd::Complete),
+            })
         });
         sites
     }

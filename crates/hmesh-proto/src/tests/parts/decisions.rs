@@ -48,6 +48,7 @@ fn decide_events(event_ids: [Range<u32>; 2]) -> Vec<VerdictOutcome> {
     while let Some(signal) = context.signals.pop_front() {
         if let crate::context::Signal::CopiesRequested { request, .. } = signal {
             let check = crate::CopyCheck {
+                paired_facts: Vec::new(),
                 duration_ms: 0,
                 presumed_copies: Default::default(),
                 is_refuted: false,

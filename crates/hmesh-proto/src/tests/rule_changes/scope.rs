@@ -556,3 +556,25 @@ fn an_old_finding_is_listed_when_one_of_its_events_first_arrives_after_the_chang
     fleet.submit_dated_logins(&[0], "user", time_ms + 1000);
     fleet.run_until(REPAIR_MS, has_finding);
 }
+
+#[test]
+fn a_late_event_raises_an_old_episode_only_if_it_is_in_its_timespan() {
+    const TIMESPAN_MS: i64 = 6 * HOUR_MS;
+    for (age_ms, expected) in [
+        (TIMESPAN_MS + HOUR_MS / 2, &[][..]),
+        (TIMESPAN_MS - 1, &["count user"]),
+    ] {
+        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1)]);
+        fleet.publish_documents(&[LOGIN, &format_count("count", "login", 10)]);
+        let time_ms = (fleet.now.unix_ms - 2 * DAY_MS) / TIMESPAN_MS * TIMESPAN_MS + HOUR_MS;
+        fleet.submit_login(0, "user", time_ms - 2, "first");
+        fleet.submit_login(0, "user", time_ms - 1, "first");
+        fleet.submit_login(1, "user", time_ms, "second");
+        fleet.run_for(TIMELY_MS);
+        fleet.publish_documents(&[LOGIN, &format_count("count", "login", 3)]);
+        fleet.submit_login(2, "user", time_ms - age_ms, "third");
+        fleet.assert_alerts(REPAIR_MS, expected);
+        fleet.restart_host(2);
+        fleet.assert_alerts(REPAIR_MS, expected);
+    }
+}

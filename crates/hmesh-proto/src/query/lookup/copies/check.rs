@@ -25,8 +25,19 @@ pub fn evaluate_answer(
     mut witness: Witness,
     indexed_copies: Vec<Fact>,
 ) -> (CopyCheck, Vec<Fact>) {
-    let copies = verify_copies(context, rule, query, answer);
+    let mut copies = verify_facts(context, rule, query, answer);
+    // A holder adds other events only if they may be the asked ones under other identities.
+    let has_pairs = !(copies.iter()).all(|copy| {
+        query
+            .events
+            .contains(&copy.fact.contribution.get_event_id())
+    });
+    let paired_facts =
+        (copies.iter().filter(|_| has_pairs)).flat_map(ProvenFact::iter_marked_facts);
+    let paired_facts = paired_facts.collect();
+    copies.retain(|copy| is_asked(query, copy));
     let mut check = CopyCheck {
+        paired_facts,
         is_complete: !answer.is_partial,
         duration_ms: context.clock_ms - task.started_ms,
         ..CopyCheck::default()
@@ -58,6 +69,23 @@ pub fn verify_copies(
     query: &CopyQuery,
     answer: &CopyAnswer,
 ) -> Vec<ProvenFact> {
+    let mut copies = verify_facts(context, rule, query, answer);
+    copies.retain(|copy| is_asked(query, copy));
+    copies
+}
+
+fn is_asked(query: &CopyQuery, copy: &ProvenFact) -> bool {
+    let event = copy.fact.contribution.get_event_id();
+    query.events.contains(&event) || query.other_events.contains(&event)
+}
+
+/// Returns the facts of `answer` that are authentic, not revoked, and have the key of `query`.
+fn verify_facts(
+    context: &mut Context,
+    rule: &Rule,
+    query: &CopyQuery,
+    answer: &CopyAnswer,
+) -> Vec<ProvenFact> {
     let mut copies = Vec::new();
     for proof in &answer.proofs {
         match proof.verify(&mut context.logs.trust, rule) {
@@ -65,12 +93,7 @@ pub fn verify_copies(
             None => context.count_drop("proof_false"),
         }
     }
-    copies.retain(|copy| {
-        let event = copy.fact.contribution.get_event_id();
-        !copy.is_revoked
-            && copy.fact.contribution.key == query.key
-            && (query.events.contains(&event) || query.other_events.contains(&event))
-    });
+    copies.retain(|copy| !copy.is_revoked && copy.fact.contribution.key == query.key);
     copies
 }
 

@@ -185,6 +185,7 @@ impl CopyFinder {
             scope: CopyScope::Node(site, node),
             timeout_ms: TIMEOUT_MS,
             summary,
+            marks: Vec::new(),
         };
         let mut queries =
             Vec::from_iter((requests.publications.into_iter()).map(|(node, events)| {

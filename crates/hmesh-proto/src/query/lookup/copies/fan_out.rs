@@ -8,6 +8,7 @@ use hmesh_identity::SiteId;
 use super::old_vessels::ReleaseWaits;
 use super::route::{
     Destination, Route, STARTUP_MS, find_archive, is_mirror_current, is_reporting, is_site_lagging,
+    needs_archive,
 };
 use super::step::Step;
 use super::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
@@ -52,7 +53,7 @@ impl FanOut<'_, '_> {
     }
 
     /// Sends the query toward `destination`, unless that is unreachable.
-    fn open_step(&mut self, destination: Destination, is_required: bool) -> RequestId {
+    pub fn open_step(&mut self, destination: Destination, is_required: bool) -> RequestId {
         let context = &mut *self.parts.context;
         let (request, clock_ms) = (RequestId(context.allocate_id()), context.clock_ms);
         let step = Step::new(destination, is_required || clock_ms < STARTUP_MS, clock_ms);
@@ -68,7 +69,13 @@ impl FanOut<'_, '_> {
     }
 
     fn advance_step(&mut self, request: RequestId, mut step: Step) {
-        let (clock_ms, deadline_ms) = (self.parts.context.clock_ms, self.task.deadline_ms);
+        let (clock_ms, mut deadline_ms) = (self.parts.context.clock_ms, self.task.deadline_ms);
+        if step.destination.is_index() {
+            deadline_ms = self.get_index_deadline_ms(&step);
+            if clock_ms >= deadline_ms && clock_ms > self.task.started_ms {
+                return step.log_end(clock_ms, &self.task.query, "late");
+            }
+        }
         let route = (step.destination).find_route(self.parts, &self.task.query.key);
         let context = &mut *self.parts.context;
         let mut next_hop = None;
@@ -85,6 +92,10 @@ impl FanOut<'_, '_> {
                 return self.ask_own_site();
             }
             (Route::Local, Destination::Owner(site)) => return self.search_fleet(site),
+            (Route::Local, Destination::OwnerIndexes(site)) => {
+                return self.search_fleet_indexes(site);
+            }
+            (Route::Local, Destination::HolderIndex(site)) => return self.search_site_index(site),
             (Route::Local, Destination::Archive) => {
                 let site = context.identity.site;
                 return self.search_site(site);
@@ -102,6 +113,7 @@ impl FanOut<'_, '_> {
                     return self.search_index(site, nodes.collect());
                 }
             }
+            (Route::Local, Destination::ArchiveIndex) => return,
             (Route::Local | Route::Missing, _) => {}
         }
         if matches!(step.destination, Destination::Search | Destination::Members)
@@ -160,7 +172,11 @@ impl FanOut<'_, '_> {
         let Task { rule, query, .. } = &*self.task;
         let newest_ms = query.events.last().map_or(0, |event| event.time_ms);
         let end_ms = rule.get_episode(&query.key, newest_ms).get_time_range().end;
-        let times = self.get_window_start_ms()..end_ms;
+        let mut times = self.get_window_start_ms()..end_ms;
+        if !query.marks.is_empty() {
+            let paired_times = rule.get_paired_times(&query.key, newest_ms, &query.marks);
+            times.start = times.start.min(paired_times.start);
+        }
         (self.parts.ring.get_summaries())
             .map(|summaries| summaries.list_unloaded_sites(rule, &query.key, &times))
             .unwrap_or_default()
@@ -170,6 +186,7 @@ impl FanOut<'_, '_> {
     /// the events, is flooded, or has facts that the ring lacks. `asking_site` has asked its own nodes.
     pub fn ask_sites(&mut self, facts: &WindowFacts, asking_site: Option<SiteId>) {
         let mut required = self.list_unloaded_sites();
+        required.extend((self.load_paired_facts(None).iter()).map(|fact| SiteId(fact.source.site)));
         let (context, ring) = (&*self.parts.context, &*self.parts.ring);
         let Task { rule, query, .. } = &*self.task;
         let is_other = |site: &SiteId| Some(*site) != asking_site;
@@ -211,6 +228,8 @@ impl FanOut<'_, '_> {
             let mut nodes = context.membership.list_reachable_members();
             nodes.push(context.identity.node);
             self.search_index(site, nodes.into_iter().map(|node| (site, node)).collect());
+        } else if needs_archive(context, &self.task.query) {
+            self.open_step(Destination::Archive, true);
         } else {
             self.open_step(Destination::Members, true);
         }
@@ -218,6 +237,8 @@ impl FanOut<'_, '_> {
 
     /// Proves the published copies of `site`, and asks for the others. This node lacks evidence of `lagging`.
     fn search_index(&mut self, site: SiteId, lagging: Vec<SiteNode>) {
+        let paired_facts = self.load_paired_facts(Some(site));
+        self.prove_facts(&paired_facts);
         let (facts, start_ms) = (self.load_facts(Some(site)), self.get_window_start_ms());
         let (context, task) = (&mut *self.parts.context, &mut *self.task);
         // The pack of any copy can show that an event is no late evidence.
@@ -228,12 +249,12 @@ impl FanOut<'_, '_> {
         // Only the origin can prove an entry whose head an uplink has deferred, or one that the index has
         // from an earlier answer and the logs do not hold yet.
         let logs = &context.logs;
-        let mut others: Vec<_> = (copies.iter())
+        let mut others: Vec<_> = (copies.iter().copied().chain(&paired_facts))
             .filter(|fact| {
                 let position = fact.source.into();
                 logs.is_unsigned(position) || !logs.held.contains(position)
             })
-            .map(|fact| get_site_node(fact))
+            .map(get_site_node)
             .collect();
         let positions = Vec::from_iter(copies.iter().map(|fact| fact.source.into()));
         task.add_proof(context, positions);
@@ -241,7 +262,8 @@ impl FanOut<'_, '_> {
         if others.is_empty() && !facts.list_full_holders(&task.query.events).is_empty() {
             return;
         }
-        let has_copies = facts.iter_copies(&task.query.events).next().is_some();
+        let has_copies =
+            facts.iter_copies(&task.query.events).next().is_some() || !paired_facts.is_empty();
         let is_indexed = self.parts.replicas.is_indexed_from(site, start_ms);
         let is_own_site = context.is_own_site(site);
         if is_own_site

@@ -10,6 +10,7 @@ mod check;
 mod comparer;
 mod comparison;
 mod fan_out;
+mod indexes;
 mod old_vessels;
 mod packs;
 mod relay;
@@ -26,11 +27,13 @@ use hmesh_api::{
 };
 use hmesh_correlate::{Engine, Witness};
 use hmesh_identity::SiteId;
+use hmesh_verdict::MAX_PROVEN_FACTS;
 
 use self::check::evaluate_answer;
 use self::comparer::ComparisonKey;
 use self::comparison::Comparison;
 use self::fan_out::FanOut;
+use self::indexes::SLOW_PEER_TIMEOUT_MS;
 use self::old_vessels::ReleaseWaits;
 use self::relay::{Relay, compute_shared_hash};
 use self::route::is_site_lagging;
@@ -41,6 +44,7 @@ use self::unanswered::UnansweredRequests;
 use super::Requester;
 use crate::context::{Context, Signal};
 use crate::detect::replicas::Replicas;
+use crate::fleet::directory::is_vessel_node;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::uplink::Gateway;
 use crate::log::{Coverage, Position, Stream};
@@ -48,7 +52,7 @@ use crate::site::flood_backup::{FilterMatch, FilterRecovery};
 use crate::site::lag::LagMonitor;
 use crate::site::origin::{Origin, WithheldSearch};
 use crate::timing::COPY_WAIT_MS;
-use crate::wire::Message;
+use crate::wire::{MAX_MARKS, Message};
 
 const MAX_TASKS: usize = 8192;
 /// A task then answers that it is partial, in time for its decider to ask again. That repeats a lost request.
@@ -195,6 +199,7 @@ impl CopyFinder {
             scope: CopyScope::Site(own_site),
             timeout_ms,
             summary: None,
+            marks: Vec::new(),
         };
         let Some(mut task) = Task::new(parts.context, query) else {
             let check = CopyCheck::default();
@@ -202,11 +207,24 @@ impl CopyFinder {
         };
         let site = (!is_ring).then_some(own_site);
         let has_two_hosts = (task.rule).has_two_hosts(key, witness.time_ms, &witness.facts);
+        let mut marks = (parts.get_engine(site)).map_or(Vec::new(), |engine| {
+            engine.load_witness_marks(&task.rule, key, &task.query.events)
+        });
+        marks.truncate(MAX_MARKS);
+        // The time from which a copy under another host name or identity can refute a witness by host.
+        let refutable_ms = match marks.is_empty() {
+            true => (task.rule).find_host_pair_start_ms(key, witness.time_ms, &witness.facts),
+            false => task.query.events.first().map(|event| event.time_ms),
+        };
+        task.query.marks = marks;
+        let is_site_local = task.rule.is_site_local_key(key);
+        // A vessel decides a witness by host from its own evidence.
+        let asks_for_aliases = !is_site_local && !is_vessel_node(&parts.context.identity);
         let was_refuted = self.refuted_keys.contains(&key.get_hash());
         let mut fan_out = self.start_fan_out(parts, &mut task);
         let facts = fan_out.load_facts(site);
         let mut flooded = facts.list_flooded_nodes();
-        // Only the copies at a witness's own nodes can give its hosts aliases.
+        // A scanner floods every node, so a witness by host asks only its own.
         flooded.retain(|node| !has_two_hosts || nodes.contains(node));
         flooded.truncate(MAX_ASKED_NODES);
         // A scanner's witnesses have two hosts and no copies, so their first request stays small.
@@ -216,11 +234,16 @@ impl CopyFinder {
         }
         if has_two_hosts {
             (flooded.iter()).for_each(|node| fan_out.ask_origin(*node, true));
+            match refutable_ms {
+                Some(since_ms) if is_ring => fan_out.ask_unknown_sites(since_ms),
+                Some(_) if asks_for_aliases => fan_out.ask_owner_indexes(Some(own_site)),
+                _ => {}
+            }
         } else if is_ring {
             fan_out.ask_sites(&facts, None);
         } else {
             fan_out.ask_own_site();
-            if !fan_out.task.rule.is_site_local_key(key) {
+            if !is_site_local {
                 fan_out.ask_owner(own_site);
             }
         }
@@ -252,6 +275,7 @@ impl CopyFinder {
             let refusal = Message::LookupAnswer(requester.1, None);
             return parts.context.links.send(requester.0, refusal);
         };
+        task.is_relayed = true;
         if self.tasks.len() >= MAX_TASKS {
             task.answer.is_partial = true;
             return self.put_task(parts, Client::Peer(requester, None), task);
@@ -266,6 +290,8 @@ impl CopyFinder {
             CopyScope::Site(site) => fan_out.search_site(site),
             CopyScope::Mirror(site) => fan_out.search_mirror(site),
             CopyScope::Node(site, node) => fan_out.ask_origin((site, node), true),
+            CopyScope::FleetIndexes(asking_site) => fan_out.ask_owner_indexes(asking_site),
+            CopyScope::SiteIndex(site) => fan_out.search_site_index(site),
         }
         self.put_task(parts, Client::Peer(requester, hash), task);
     }
@@ -312,6 +338,16 @@ impl CopyFinder {
             None => FilterMatch::Unknown,
         };
         positions.extend(withheld.publish_copies(parts.context, &positions));
+        if let Some((engine, rule)) =
+            (parts.replicas.get_engine(&site)).zip(parts.context.rules.get_rule(query.key.rule))
+        {
+            let paired = engine.load_paired_facts(rule, &query.key, &query.events, &query.marks);
+            let own = paired.iter().filter(|fact| fact.source.node == node.0);
+            positions.extend(
+                own.take(MAX_PROVEN_FACTS)
+                    .map(|fact| Position::from(fact.source)),
+            );
+        }
         let is_flooded = facts.list_flooded_nodes().contains(&(site, node));
         let deleted_until_ms = parts.origin.get_deleted_until_ms();
         // A starting node may have yet to get its entries back.
@@ -369,6 +405,7 @@ impl CopyFinder {
         match (step, answer) {
             (None, _) => {}
             (Some(step), Some(LookupAnswer::Copies(answer))) if answer.is_pending => {
+                step.is_extended = true;
                 step.confirm_route(parts.context.clock_ms)
             }
             (Some(_), answer) => {
@@ -401,7 +438,12 @@ impl CopyFinder {
         for (_, (client, mut task)) in std::mem::take(&mut self.tasks) {
             let end_ms = match client {
                 // Only a copy under another host name can refute it.
-                Client::Decider { has_two_hosts, .. } if has_two_hosts => task.deadline_ms,
+                Client::Decider { has_two_hosts, .. } if has_two_hosts => {
+                    match (task.open_steps.values()).any(|step| step.destination.is_index()) {
+                        true => task.started_ms + SLOW_PEER_TIMEOUT_MS,
+                        false => task.deadline_ms,
+                    }
+                }
                 Client::Packs(_) => task.deadline_ms,
                 _ => task.started_ms + MAX_TASK_AGE_MS,
             };
@@ -468,9 +510,9 @@ impl CopyFinder {
                 request,
                 site,
                 witness,
-                ..
+                has_two_hosts,
             } => {
-                let check = self.conclude_check(parts, &task, site, witness);
+                let check = self.conclude_check(parts, &task, site, witness, has_two_hosts);
                 (parts.context.signals).push_back(Signal::CopiesChecked(request, check));
             }
         }
@@ -483,14 +525,15 @@ impl CopyFinder {
         task: &Task,
         site: Option<SiteId>,
         witness: Witness,
+        has_two_hosts: bool,
     ) -> CopyCheck {
         let mut indexed = Vec::new();
-        if parts.context.clock_ms - task.started_ms > MAX_WITNESS_AGE_MS
+        // The witness has one copy of each event, and the others may have aliases.
+        if (has_two_hosts || parts.context.clock_ms - task.started_ms > MAX_WITNESS_AGE_MS)
             && let Some(engine) = parts.get_engine(site)
         {
             let query = &task.query;
-            let facts = WindowFacts::load(engine, &task.rule, &query.key, &query.events);
-            indexed.extend(facts.iter_copies(&query.events).cloned());
+            indexed = WindowFacts::load_copies(engine, &query.key, &query.events);
             indexed.retain(|fact| {
                 let position = fact.source.into();
                 !query.known.contains(position)

@@ -31,6 +31,7 @@ impl CopyFinder {
             scope: CopyScope::Site(site),
             timeout_ms: TIMEOUT_MS,
             summary: None,
+            marks: Vec::new(),
         };
         let Some(mut task) = Task::new(parts.context, query) else {
             return (parts.context.signals).push_back(Signal::PacksFound(request, Vec::new()));

@@ -34,6 +34,12 @@ pub enum Destination {
     /// An archive of this node's site.
     Archive,
     Origin(SiteId, NodeId),
+    /// An owner of the key, which asks only the indexes of other sites than this one.
+    OwnerIndexes(Option<SiteId>),
+    /// The [`Self::Holder`], which answers from its index.
+    HolderIndex(SiteId),
+    /// The [`Self::Archive`], which answers from its index.
+    ArchiveIndex,
 }
 
 pub enum Route {
@@ -49,6 +55,9 @@ pub enum Route {
 impl Destination {
     pub fn get_scope(self, own_site: SiteId) -> CopyScope {
         match self {
+            Self::OwnerIndexes(site) => CopyScope::FleetIndexes(site),
+            Self::HolderIndex(site) => CopyScope::SiteIndex(site),
+            Self::ArchiveIndex => CopyScope::SiteIndex(own_site),
             Self::Owner(site) => CopyScope::Fleet(site),
             Self::Holder(site) | Self::Site(site) => CopyScope::Site(site),
             Self::Mirror(site) => CopyScope::Mirror(site),
@@ -57,13 +66,28 @@ impl Destination {
         }
     }
 
+    /// Whether the destination answers from indexes alone, and so is not awaited beyond a deadline.
+    pub fn is_index(self) -> bool {
+        matches!(
+            self,
+            Self::OwnerIndexes(_) | Self::HolderIndex(_) | Self::ArchiveIndex
+        )
+    }
+
     /// Returns the site of the destination, unless that is this node's own or any shore site.
     pub fn get_site(self) -> Option<SiteId> {
         match self {
-            Self::Holder(site) | Self::Mirror(site) | Self::Site(site) | Self::Origin(site, _) => {
-                Some(site)
-            }
-            Self::Search | Self::Members | Self::Archive | Self::Owner(_) => None,
+            Self::Holder(site)
+            | Self::HolderIndex(site)
+            | Self::Mirror(site)
+            | Self::Site(site)
+            | Self::Origin(site, _) => Some(site),
+            Self::Search
+            | Self::Members
+            | Self::Archive
+            | Self::ArchiveIndex
+            | Self::Owner(_)
+            | Self::OwnerIndexes(_) => None,
         }
     }
 
@@ -80,13 +104,15 @@ impl Destination {
         let context = &mut *parts.context;
         match self {
             Self::Search | Self::Members => Route::Local,
-            Self::Owner(_) => find_owner_route(parts, key),
-            Self::Holder(site) | Self::Mirror(site) => match parts.ring.get_feed_link(site) {
-                Some(connection) => Route::Link(connection),
-                None if context.is_own_site(site) => Route::Local,
-                None => find_direct_route(context, site),
-            },
-            Self::Archive => (find_archive(context))
+            Self::Owner(_) | Self::OwnerIndexes(_) => find_owner_route(parts, key),
+            Self::Holder(site) | Self::HolderIndex(site) | Self::Mirror(site) => {
+                match parts.ring.get_feed_link(site) {
+                    Some(connection) => Route::Link(connection),
+                    None if context.is_own_site(site) => Route::Local,
+                    None => find_direct_route(context, site),
+                }
+            }
+            Self::Archive | Self::ArchiveIndex => (find_archive(context))
                 .map_or(Route::Local, |node| find_member_route(context, node)),
             Self::Origin(site, node) if context.is_own_site(site) => {
                 find_member_route(context, node)
@@ -101,6 +127,17 @@ pub fn find_archive(context: &Context) -> Option<NodeId> {
     crate::routing::list_other_archives(context)
         .first()
         .copied()
+}
+
+/// Whether an archive must answer `query` for this node's site, because only it has the evidence of those times.
+pub fn needs_archive(context: &Context, query: &CopyQuery) -> bool {
+    !has_history_of(context, query)
+        && find_archive(context)
+            .is_some_and(|node| context.membership.view.complete_holders.contains(&node))
+}
+
+fn has_history_of(context: &Context, query: &CopyQuery) -> bool {
+    (query.events.first()).is_none_or(|event| context.logs.has_history_from(event.time_ms))
 }
 
 fn find_member_route(context: &mut Context, node: NodeId) -> Route {
@@ -232,6 +269,7 @@ pub fn is_mirror_current(parts: &CopyParts<'_>, site: SiteId, query: &CopyQuery)
     let context = &*parts.context;
     context.directory.is_vessel(site)
         && !is_site_lagging(context, site)
+        && has_history_of(context, query)
         && (query.events.last())
             .is_some_and(|event| event.time_ms.abs_diff(context.unix_ms) < MAX_EVENT_DISTANCE_MS)
         && parts.replicas.get_replica(&site).is_some_and(|replica| {

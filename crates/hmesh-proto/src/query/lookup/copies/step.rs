@@ -43,6 +43,8 @@ pub struct Step {
     pub is_required: bool,
     /// Whether the destination's feed seemed to have everything, so that the step only confirms that.
     pub is_feed_current: bool,
+    /// Whether the next hop has said that its answer is late.
+    pub is_extended: bool,
     opened_ms: i64,
     /// When the step was opened, or last had a member as its next hop, or no link that it could probe.
     probed_since_ms: i64,
@@ -58,6 +60,7 @@ impl Step {
             sent_ms: clock_ms,
             is_required,
             is_feed_current: false,
+            is_extended: false,
             opened_ms: clock_ms,
             probed_since_ms: clock_ms,
             confirmed_ms: None,
@@ -160,7 +163,9 @@ impl Step {
             (link.peer.as_ref()).is_some_and(|peer| Some(peer.site) == self.destination.get_site())
         };
         let former_link = (self.connections.first()).and_then(|id| context.links.get(*id));
+        // No request is sent twice on one link, so it waits here while the link would drop it.
         if self.connections.first() == Some(&connection)
+            || !context.links.has_queue_room(connection)
             || former_link.is_some_and(|link| {
                 let heard_ms = link.last_received_ms;
                 link.kind != LinkKind::Site
@@ -177,7 +182,7 @@ impl Step {
         let remaining_ms =
             (deadline_ms - context.clock_ms).max(query.timeout_ms.min(EXTENSION_LEAD_MS));
         let query = CopyQuery {
-            scope: self.destination.get_scope(context.identity.site),
+            scope: (self.destination).get_scope(context.identity.site),
             timeout_ms: remaining_ms - HOP_TIMEOUT_MS - get_transit_ms(new_link.kind),
             ..query.clone()
         };

@@ -47,6 +47,14 @@ impl WindowFacts {
         )
     }
 
+    /// Returns the copies of `events`.
+    pub fn load_copies(engine: &mut Engine, key: &Key, events: &BTreeSet<EventId>) -> Vec<Fact> {
+        let times = (events.first().zip(events.last()))
+            .map(|(oldest, newest)| oldest.time_ms..newest.time_ms + 1);
+        let facts = Self::load_times(engine, key, times);
+        facts.iter_copies(events).cloned().collect()
+    }
+
     pub fn load_times(
         engine: &mut Engine,
         key: &Key,

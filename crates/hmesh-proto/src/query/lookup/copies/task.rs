@@ -11,6 +11,7 @@ use hmesh_identity::NodeId;
 use super::step::Step;
 use crate::context::Context;
 use crate::log::Position;
+use crate::wire::MAX_MARKS;
 
 pub const MAX_WITNESS_EVENTS: usize = 8192;
 pub const MAX_OTHER_EVENTS: usize = 512;
@@ -32,6 +33,8 @@ pub struct Task {
     pub deadline_ms: i64,
     /// When the requester was last told that the answer is late.
     pub notified_ms: Option<i64>,
+    /// Whether a peer has sent the query.
+    pub is_relayed: bool,
     /// Whether a step has ended because its destination was unreachable.
     pub has_given_up: bool,
     pub open_steps: BTreeMap<RequestId, Step>,
@@ -56,6 +59,7 @@ impl Task {
                             .is_some_and(|length_ms| length_ms / summary.slice_ms <= MAX_SLICES)
                 })
             && query.other_events.len() <= MAX_OTHER_EVENTS
+            && query.marks.len() <= MAX_MARKS
             && query.suspects.len() <= MAX_ASKED_NODES
             && TIMEOUT_LIMITS_MS.contains(&query.timeout_ms)
             && events.all(|event| VALID_TIMES_MS.contains(&event.time_ms));
@@ -70,6 +74,7 @@ impl Task {
             started_ms: context.clock_ms,
             deadline_ms: context.clock_ms + query.timeout_ms,
             notified_ms: None,
+            is_relayed: false,
             has_given_up: false,
             query,
             open_steps: BTreeMap::new(),

@@ -46,6 +46,8 @@ pub struct UnansweredRequests(BTreeMap<NodeId, SilentPeer>);
 /// Returns the peer that must answer `step` next, and its name.
 fn find_next_hop<'a>(context: &'a Context, step: &Step) -> Option<(NodeId, &'a str)> {
     match step.destination {
+        // Earlier releases ignore such a request.
+        destination if destination.is_index() => None,
         Destination::Origin(site, node) if context.is_own_site(site) => {
             Some((node, context.membership.get_name(node)?))
         }
