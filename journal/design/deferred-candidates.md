@@ -19,7 +19,8 @@ The ring's candidates are not stored. Its state is a cache, and a new owner eval
 
 ## A decider that does not know the time
 
-In seed 20081 of [N242](../bugs/detection/N242-failing-seeds-of-0.3.3.md), a vessel's deciders had given an episode up as expired. Two of them then restarted with empty disks, and searched before any peer had confirmed the time, so they saw no expiry gap.
-Their request for copies was their first contact with the shore, and its answer came with the time. A decider now tests that gap again after the answer.
+In seed 20081 of [N242](../bugs/detection/N242-failing-seeds-of-0.3.3.md), a vessel's deciders had given an episode up as expired. All then restarted, with empty disks or an old stored time, and searched before any peer had confirmed the time, so they saw no expiry gap.
+Their request for copies was their first contact with the shore, and its answer came with the time. If its time has been corrected during the request, a decider now tests that gap again.
+A first fix did so only for a witness that had avoided no other gap, and the seed still failed.
 
 Taking the node's own clock while the time is unknown was rejected: a vessel that has never had an uplink, and whose clock is ahead, would raise no alert by node.

@@ -2,7 +2,7 @@
 - Class: W
 - State: open
 - Found by: the simulator, seed 173 of the scenario `copies`
-- Test: none. The seed depends on timing, and passes since unrelated changes to the uplink
+- Test: seed 1050 in the expected failure `no_site_is_left_out_of_a_request_for_copies_in_a_failover` of `crates/hmesh-sim/tests/simulation/false_alerts.rs`, whose cause is inferred. Seed 173 passes since unrelated changes to the uplink
 - Cost: none
 - Remaining: in the seconds after all mirrors of a vessel have failed together, a copy of one of its events can count as a second source by node
 

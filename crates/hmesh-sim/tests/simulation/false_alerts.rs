@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hmesh_sim::scenarios::{Feature, generate_copies, generate_random};
+use hmesh_sim::scenarios::{Feature, generate_copies, generate_identities, generate_random};
 use hmesh_sim::{
     Action, Crash, CutDirection, Event, Fault, HostFault, HostIndex, RuleKind, Scenario, TIMELY_MS,
     Target, Topology, run_scenario,
@@ -58,6 +58,26 @@ fn an_answer_from_beyond_a_one_way_cut_is_partial() {
 #[test]
 fn a_request_that_loops_between_members_is_repeated() {
     assert_no_false_alert(generate_copies(28));
+}
+
+#[test]
+fn a_lagging_member_is_asked_for_the_full_copies_of_a_summary() {
+    assert_no_false_alert(generate_identities(4));
+}
+
+#[test]
+fn a_saturated_port_awaits_the_aliases_of_its_hosts() {
+    assert_no_false_alert(generate_identities(11));
+}
+
+/// journal/bugs/detection/N242-failing-seeds-of-0.3.3.md. In seed 1050, the shore answers for a vessel whose mirror has
+/// just failed (N161). Any change of timing can hide one seed, so the test expects only one of them to fail.
+#[test]
+#[should_panic(expected = "breaks P1")]
+fn no_site_is_left_out_of_a_request_for_copies_in_a_failover() {
+    for seed in [1050, 1058, 1077] {
+        assert_no_false_alert(generate_copies(seed));
+    }
 }
 
 /// Returns a scenario in which the two `nodes` get half of eight events each at `time_ms`.

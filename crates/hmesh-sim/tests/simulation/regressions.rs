@@ -71,6 +71,13 @@ fn an_alert_whose_pack_is_lost_is_listed_as_unverified() {
     assert_eq!(run_scenario(&scenario).violations, []);
 }
 
+/// All nodes of a vessel restart, and search an expired episode before any peer has told them the time.
+#[test]
+fn a_restart_raises_no_episode_that_was_given_up_as_expired() {
+    let scenario = generate_random(20_081, Feature::list_all());
+    assert_eq!(run_scenario(&scenario).violations, []);
+}
+
 /// An owner with a retention period of 60 s has evidence of a window that ended over 2 minutes earlier.
 #[test]
 fn an_owner_with_a_short_retention_period_breaks_no_promise() {

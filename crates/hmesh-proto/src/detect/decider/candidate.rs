@@ -131,6 +131,8 @@ pub(super) struct Candidate {
     pub served_wait_ms: i64,
     /// Whether the episode has got facts since the last search began.
     pub has_new_facts: bool,
+    /// The time by which evidence expires minus the protocol's clock, when the last search began.
+    pub expiry_offset_ms: i64,
     /// Whether the last search has found a witness, in a gap or not, and nothing has settled the episode since.
     pub has_witness: bool,
     /// `None` in [`State::Masked`] and [`State::Deferred`].

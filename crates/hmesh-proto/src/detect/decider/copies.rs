@@ -7,7 +7,7 @@ use std::task::Poll;
 use hmesh_api::{CopyCheck, RequestId};
 
 use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
-use super::gaps::GapCause;
+use super::gaps::{GapCause, get_expiry_clock_ms};
 use super::prover::Proving;
 use super::repeats::poll_surplus_exclusion;
 use super::search::{classify_sources, collect_gaps};
@@ -31,6 +31,8 @@ const REFUTATION_BACKOFF_FACTOR: i64 = 16;
 /// A partial answer is requested again after this share of the candidate's age, up to [`MAX_RETRY_MS`].
 const RETRY_AGE_DIVISOR: i64 = 8;
 const MAX_RETRY_MS: i64 = 10_000;
+/// The time by which evidence expires is updated once a second. A larger advance is a correction.
+const MAX_CLOCK_LAG_MS: i64 = 5000;
 /// Beyond this, a refuted episode needs two hosts.
 const MAX_PRESUMED_COPIES: usize = 1 << 16;
 
@@ -136,7 +138,8 @@ impl Decider {
             );
         }
         // The request may have been this node's first contact, which has told it the time by which evidence expires.
-        if !proving.has_avoided_gaps
+        if get_expiry_clock_ms(parts.context) - clock_ms
+            > candidate.expiry_offset_ms + MAX_CLOCK_LAG_MS
             && (collect_gaps(parts, key, candidate, &proving.rule, witness))
                 .find_causes(&witness.facts)
                 .contains(&GapCause::Expiry)

@@ -194,9 +194,7 @@ impl Gaps {
             false => (history.site_retentions_ms.get(&site))
                 .map_or(history.retention_ms, |ms| history.retention_ms.min(*ms)),
         };
-        // `site` expires evidence by its own clock, also if this node's is slow.
-        let now_ms = history.confirmed_ms.max(history.consensus_clock_ms);
-        let end_ms = now_ms.unwrap_or(0).max(0) - retention_ms - query.rule.horizon_ms();
+        let end_ms = get_expiry_clock_ms(context) - retention_ms - query.rule.horizon_ms();
         self.add_gap(GapCause::Expiry, i64::MIN..end_ms, Some(site));
         if let Some(expiry) = history.partial_expiries.get(&site)
             && expiry.before_ms > query.times_ms.start
@@ -302,6 +300,13 @@ impl Gaps {
             }
         }
     }
+}
+
+/// Returns the time by which sites expire evidence, also if this node's clock is slow. It is too early until this
+/// node has had a contact since its start.
+pub fn get_expiry_clock_ms(context: &Context) -> i64 {
+    let history = &context.logs.history;
+    (history.confirmed_ms.max(history.consensus_clock_ms)).map_or(0, |time_ms| time_ms.max(0))
 }
 
 /// Whether the ring has yet to see the end of an upload of `site`. That stays so while it is cut off.

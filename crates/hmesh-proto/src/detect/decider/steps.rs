@@ -10,7 +10,7 @@ use super::cancellation::{SampleCheck, poll_decided};
 use super::candidate::{Candidate, CandidateKey, Decider, MAX_STARTED_CANDIDATES, State, Tier};
 use super::deferral::{defer_candidate, expire_refutations};
 use super::entries::find_entry_wait_ms;
-use super::gaps::GapCause;
+use super::gaps::{GapCause, get_expiry_clock_ms};
 use super::prover::{Proving, request_proofs};
 use super::repeats::{needs_surplus_entries, poll_surplus_exclusion};
 use super::rule_changes::PACK_POLL_MS;
@@ -200,6 +200,7 @@ impl Decider {
                     return schedule_state(State::Waiting(WaitReason::Storm), due_ms);
                 }
                 candidate.has_new_facts = false;
+                candidate.expiry_offset_ms = get_expiry_clock_ms(context) - clock_ms;
                 expire_refutations(context, candidate);
                 start_search(parts, &self.audits, key, candidate, &rule)
             }
