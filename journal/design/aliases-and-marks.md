@@ -33,3 +33,18 @@ All but the first were rejected by reasoning.
 | extend the ring's watch back to a mark's first line | It helps neither a site nor the console, and loads all facts of an unbounded time |
 | a holder returns its facts whenever the key has a mark | `message repeated 2 times` is common for failed logins, so every site would return proofs for every scanner. A mark's fingerprints select the node |
 | a vessel asks too | It adds a satellite round trip to nearly every alert on board |
+
+## Cost
+
+Simulated latency on the same seeds, as median and p99 in ms. The second build has all fixes of this page, [deferred candidates](deferred-candidates.md), and a fixed wait of 1 s. Few of these samples are by host, and the tails depend on single seeds.
+
+| seeds | class | 0.3.3 | with the fixes |
+| --- | --- | --- | --- |
+| default, 30000 to 30199 | site | 391, 4,709 | 398, 4,413 |
+| | shore | 193, 10,508 | 199, 4,011 |
+| | satellite | 1,091, 6,609 | 1,101, 4,993 |
+| `copies`, 3000 to 3059 | site | 64, 1,928 | 65, 1,962 |
+| | shore | 171, 2,471 | 170, 2,447 |
+| | satellite | 536, 2,724 | 532, 2,724 |
+
+The latency of alerts by host alone, and the traffic of the console's checks, were not measured.
