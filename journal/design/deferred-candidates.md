@@ -21,6 +21,8 @@ The ring's candidates are not stored. Its state is a cache, and a new owner eval
 
 In seed 20081 of [N242](../bugs/detection/N242-failing-seeds-of-0.3.3.md), a vessel's deciders had given an episode up as expired. All then restarted, with empty disks or an old stored time, and searched before any peer had confirmed the time, so they saw no expiry gap.
 Their request for copies was their first contact with the shore, and its answer came with the time. If its time has been corrected during the request, a decider now tests that gap again.
-A first fix did so only for a witness that had avoided no other gap, and the seed still failed.
+A first fix did so only for a witness that had avoided no other gap, and the gateway still decided.
+
+The seed still fails, now at another member. The gateway announces no correction of under 10 minutes, which is ten times this seed's retention period. The alert is a true one, of an episode that expired that recently.
 
 Taking the node's own clock while the time is unknown was rejected: a vessel that has never had an uplink, and whose clock is ahead, would raise no alert by node.

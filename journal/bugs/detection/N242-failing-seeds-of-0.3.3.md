@@ -2,9 +2,9 @@
 - Class: W
 - State: partly fixed
 - Found by: the simulator on ddb0ecf6: `--seed 20000 --count 600`, and `copies --seed 1000 --count 120`
-- Test: `crates/hmesh-sim/tests/simulation/regressions.rs`: `a_restart_raises_no_episode_that_was_given_up_as_expired`, `events_that_a_node_did_not_record_make_no_stream_ordered`; `crates/hmesh-sim/tests/simulation/false_alerts.rs`: the expected failure `no_site_is_left_out_of_a_request_for_copies_in_a_failover`
+- Test: `crates/hmesh-sim/tests/simulation/regressions.rs`: the expected failure `a_restart_raises_no_episode_that_was_given_up_as_expired`, `events_that_a_node_did_not_record_make_no_stream_ordered`; `crates/hmesh-sim/tests/simulation/false_alerts.rs`: the expected failure `no_site_is_left_out_of_a_request_for_copies_in_a_failover`
 - Cost: none
-- Remaining: the three seeds of `copies` with false alerts by node, and seed 20217 with a late alert and finding
+- Remaining: the three seeds of `copies` with false alerts by node, seed 20081 with a late alert, and seed 20217 with a late finding
 
 | seed | violation |
 | --- | --- |
@@ -19,7 +19,7 @@ So the wider requests for copies may have lengthened the tail inside a site. The
 | seed | cause |
 | --- | --- |
 | 20078 | a bug of the check, [N140](N140-copies-of-events-that-no-rule-recorded.md). Fixed |
-| 20081 | deciders that [did not know the time](../../design/deferred-candidates.md#a-decider-that-does-not-know-the-time). Fixed |
+| 20081 | deciders that [did not know the time](../../design/deferred-candidates.md#a-decider-that-does-not-know-the-time). Partly fixed: the time of a member can still be up to 10 minutes behind |
 | `copies` 1050 | the shore answers for a vessel whose mirror has just failed. Inferred, and probably [N161](N161-mirror-answers-before-its-backlog.md) |
 | `copies` 1058 | after a one-way cut, a new owner gives a site up as silent after 248 ms, and does not ask the vessel with the originals |
 | `copies` 1077 | a node of a vessel that has restarted takes the owner for unreachable without a probe |

@@ -78,3 +78,14 @@ fn an_alert_of_two_hosts_is_not_marked_although_one_node_has_all_events() {
     fleet.run_for(2 * REPAIR_MS);
     assert_eq!(list_single_sources(&fleet), [""; 0]);
 }
+
+/// journal/bugs/detection/V8-alias-in-another-site.md
+#[test]
+#[should_panic(expected = "an alias counts as a second host")]
+fn a_vessel_raises_no_alert_from_the_aliases_of_one_host() {
+    let mut fleet = Fleet::start(&[("vessel", 2), ("port-a", 1), ("port-b", 1)]);
+    submit_relayed_copies(&mut fleet, [3, 0, 1]);
+    fleet.run_for(TIMELY_MS);
+    let has_alert = fleet.has_verified_alert(0, &build_key(SMALL_RULE, "target"));
+    assert!(!has_alert, "an alias counts as a second host");
+}

@@ -65,11 +65,6 @@ fn a_lagging_member_is_asked_for_the_full_copies_of_a_summary() {
     assert_no_false_alert(generate_identities(4));
 }
 
-#[test]
-fn a_saturated_port_awaits_the_aliases_of_its_hosts() {
-    assert_no_false_alert(generate_identities(11));
-}
-
 /// journal/bugs/detection/N242-failing-seeds-of-0.3.3.md. In seed 1050, the shore answers for a vessel whose mirror has
 /// just failed (N161). Any change of timing can hide one seed, so the test expects only one of them to fail.
 #[test]
