@@ -19,8 +19,8 @@ changes below, 100 seeds of each passed, and 500 with a random subset of those a
 - **That limit was wrong,** and every test was shorter than it. The peer's own dials keep a flow alive for ever. At 1,000 real
   processes, 303 s after their start, a plant announced servers, and a plant's verdicts were up to 20 s late. Tracking inbound
   packets too was not built: the console finds open delegates anyway, so the rule now applies at all times, with less code.
-  A closed node that is listed as a seed can still be misled after a restart, and a node whose port is closed later stays a
-  server until it restarts.
+  A closed node that is listed as a seed can still be misled after a restart. A node whose port is closed later stays a
+  server until it restarts, but diallers [replace it with a substitute](substitute-servers.md).
 - **Two nodes that move together** each tried only the other's old address, and both became gateways. The namespace test hit
   this once, on a loaded machine. A node now asks its lazy peer for the addresses of its silent members.
 - **Two levels of demotion.** With one, a node whose disk had recovered tied with one that had no route (seeds 103, 382).

@@ -10,7 +10,7 @@ use hmesh_api::ConnectionId;
 use hmesh_identity::{NodeId, SiteId};
 
 use crate::context::Context;
-use crate::fleet::directory::is_shore_node;
+use crate::fleet::directory::{Site, is_shore_node};
 use crate::link::{LOOPBACK, LinkKind, is_dialled};
 use crate::placement::{
     REPLICA_COUNT, compute_rank_key, get_mirror_subject, rank_nodes, rank_replicas,
@@ -88,14 +88,14 @@ pub fn list_member_peers(context: &Context, members: &[NodeId]) -> Vec<Peer> {
         .collect()
 }
 
-/// Returns the servers of a shore site in their rank order for `subject`.
+/// Returns the servers of a shore site, with substitutes for unreachable ones, in their rank order for `subject`.
 pub fn rank_servers(context: &Context, site: SiteId, subject: u64) -> Vec<Peer> {
     let mut servers = if context.is_own_site(site) {
         list_member_peers(context, get_own_servers(context))
     } else {
         (context.directory.sites.get(&site).into_iter())
-            .flat_map(|site| &site.servers)
-            .map(|(node, address)| (*node, Some(*address)))
+            .flat_map(Site::iter_usable_servers)
+            .map(|(node, address)| (node, Some(address)))
             .collect()
     };
     servers.sort_by_cached_key(|(node, _)| compute_rank_key(subject, node.0));

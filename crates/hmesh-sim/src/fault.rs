@@ -24,6 +24,8 @@ pub enum Fault {
     Host(Target, HostFault),
     /// Drops packets between these hosts and all others. Cuts may overlap.
     Cut(BTreeSet<HostIndex>, CutDirection),
+    /// Drops all packets between two disjoint groups of hosts, which still reach all others.
+    CutBetween(BTreeSet<HostIndex>, BTreeSet<HostIndex>),
     /// Loses, duplicates and reorders packets everywhere.
     Impair(Impairment),
     /// Saturates the CPUs of these hosts, which still answer probes. The entries that they send,
@@ -134,7 +136,16 @@ impl World<'_> {
             Fault::Cut(side, direction) => {
                 let cut = Cut {
                     hosts: side.clone(),
+                    peers: None,
                     direction: *direction,
+                };
+                self.network.paths.cuts.insert(id, cut);
+            }
+            Fault::CutBetween(hosts, peers) => {
+                let cut = Cut {
+                    hosts: hosts.clone(),
+                    peers: Some(peers.clone()),
+                    direction: CutDirection::Both,
                 };
                 self.network.paths.cuts.insert(id, cut);
             }

@@ -24,6 +24,8 @@ pub struct Topology {
     pub unrouted_nodes: BTreeSet<HostIndex>,
     /// Shore nodes that other sites cannot dial.
     pub closed_nodes: BTreeSet<HostIndex>,
+    /// Whether the console can dial `closed_nodes` nevertheless.
+    pub is_console_admitted: bool,
     /// Nodes that an authority of their own site has enrolled.
     pub delegated_nodes: BTreeSet<HostIndex>,
     /// The `disk_budget_mib` of each node. Empty if no node has a budget.
@@ -54,6 +56,7 @@ impl Topology {
             name_salt: 0,
             unrouted_nodes: BTreeSet::new(),
             closed_nodes: BTreeSet::new(),
+            is_console_admitted: false,
             delegated_nodes: BTreeSet::new(),
             disk_budgets_mib: Vec::new(),
             retentions_ms: Vec::new(),

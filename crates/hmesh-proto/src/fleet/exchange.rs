@@ -307,6 +307,7 @@ pub fn handle_servers(context: &mut Context, connection: ConnectionId, list: Ser
     link.peer_reach = Some(list.sender_reach);
     link.is_peer_side_incomplete = list.lacks_history;
     link.has_peer_console = list.has_sender_console;
+    site.substitutes.record_members(&list.contacts);
     site.add_contacts(list.contacts);
     site.servers = link.servers.clone();
     site.has_minority_servers = link.is_peer_in_minority();

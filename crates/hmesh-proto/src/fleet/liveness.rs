@@ -1,12 +1,14 @@
 //! Which shore sites are live. A delegate or console keeps a link to each, and searches the
 //! addresses of a site that it suspects.
 
+use hmesh_api::ConnectionId;
 use hmesh_identity::{Role, SiteId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
+use crate::fleet::directory::{SUBSTITUTE_LEASE_MS, Substitutes, is_shore_node};
 use crate::link::LinkKind;
 use crate::routing::{choose_link, is_delegate, is_dial_out, rank_servers};
 
@@ -30,7 +32,16 @@ pub fn reconcile_shore_links(context: &mut Context, replicas: &Replicas) {
     let mut sites = context.directory.list_shore_sites();
     sites.sort_by_key(|id| context.directory.sites[id].next_search_ms);
     for id in sites {
-        if !context.is_own_site(id) && contact_site(context, id, is_needed) {
+        if context.is_own_site(id) {
+            continue;
+        }
+        let is_live = contact_site(context, id, is_needed);
+        match context.directory.sites.get_mut(&id) {
+            Some(site) if is_needed => site.reconcile_substitutes(&mut context.links, id, is_live),
+            Some(site) => site.substitutes = Substitutes::default(),
+            None => {}
+        }
+        if is_live {
             context.directory.live_shore_sites.push(id);
         }
     }
@@ -42,6 +53,15 @@ pub fn reconcile_shore_links(context: &mut Context, replicas: &Replicas) {
         context.directory.live_shore_sites.push(own_site);
     }
     context.directory.live_shore_sites.sort();
+}
+
+/// Makes this shore node a substitute, if the request on `connection` is from a console or another shore site.
+pub fn handle_substitute_request(context: &mut Context, connection: ConnectionId) {
+    let kind = context.links.get(connection).map(|link| link.kind);
+    if kind == Some(LinkKind::Shore) && is_shore_node(&context.identity) {
+        (context.membership).renew_substitute_lease(SUBSTITUTE_LEASE_MS);
+        context.request_reconciliation();
+    }
 }
 
 /// Returns whether the site is live.

@@ -4,12 +4,13 @@ use hmesh_api::ConnectionId;
 use hmesh_identity::SiteId;
 
 use super::exchange::finish_refill;
+use super::mirror_pushes::{has_mirror_subscription, reconcile_pushes};
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::summaries::SummaryServer;
 use crate::link::{get_site_keys, is_dialled};
 use crate::routing::{
-    choose_link, find_mirrors, get_role_index, is_delegate, rank_holders, require_holder,
+    Peer, choose_link, find_mirrors, get_role_index, is_delegate, rank_holders, require_holder,
     require_peer_link, require_relay,
 };
 use crate::site::replication::{Inbound, Replicator};
@@ -85,6 +86,26 @@ fn is_peer_exhausted(context: &Context, connection: ConnectionId) -> bool {
     })
 }
 
+/// Returns the link of a holder that is no mirror of `site` to one of `mirrors`, or no element if all of
+/// those subscribe here. A mirror that does so may not reach the others, which this node then connects it with.
+fn choose_partner(
+    context: &mut Context,
+    replicator: &Replicator,
+    site: SiteId,
+    mut mirrors: Vec<Peer>,
+) -> Vec<Option<ConnectionId>> {
+    let has_subscription =
+        |node, is_incoming| has_mirror_subscription(context, replicator, (site, node), is_incoming);
+    let has_mirrors = !mirrors.is_empty();
+    mirrors.retain(|(node, _)| !has_subscription(*node, true));
+    // Two holders that have chosen each other would otherwise return to each other together.
+    mirrors.sort_by_key(|(node, _)| !has_subscription(*node, false));
+    if has_mirrors && mirrors.is_empty() {
+        return Vec::new();
+    }
+    vec![choose_link(context, mirrors)]
+}
+
 fn reconcile_mirror(
     context: &mut Context,
     replicas: &mut Replicas,
@@ -111,6 +132,10 @@ fn reconcile_mirror(
         Purpose::Mirror
     };
     let is_source_live = context.directory.live_shore_sites.contains(&site);
+    let lower_mirrors = rank
+        .filter(|_| !is_source_live)
+        .map(|rank| &mirrors[rank + 1..]);
+    reconcile_pushes(context, replicator, site, lower_mirrors.unwrap_or_default());
     // Each pair of mirrors has one link, dialled by the lower-ranked one. Any other holder
     // links to one mirror only, or they would all receive its backlog several times.
     let partners = if is_source_live {
@@ -122,7 +147,7 @@ fn reconcile_mirror(
             .map(|peer| require_peer_link(context, peer))
             .collect()
     } else {
-        vec![choose_link(context, mirrors)]
+        choose_partner(context, replicator, site, mirrors)
     };
     let mut is_handed_off = !partners.is_empty() && purpose == Purpose::Handoff;
     for partner in &partners {

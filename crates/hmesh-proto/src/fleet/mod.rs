@@ -5,6 +5,7 @@ pub mod directory;
 mod exchange;
 mod liveness;
 mod mirror;
+mod mirror_pushes;
 mod names;
 pub mod preview;
 pub mod ring;
@@ -17,6 +18,6 @@ pub use self::exchange::{
     announce_changes, handle_dialled, handle_hashes, handle_servers, handle_sites,
     handle_sites_request, load_directory, restore_servers, send_initial_messages, store_directory,
 };
-pub use self::liveness::reconcile_shore_links;
+pub use self::liveness::{handle_substitute_request, reconcile_shore_links};
 pub use self::mirror::{reconcile_console, reconcile_replicas};
 pub use self::names::{handle_resolved_name, list_names_to_resolve};

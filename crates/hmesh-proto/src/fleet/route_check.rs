@@ -147,6 +147,10 @@ impl RouteCheck {
         let unrouted_count = context.membership.view.unrouted.len();
         if std::mem::replace(&mut self.unrouted_count, unrouted_count) < unrouted_count {
             self.fast_until_ms = clock_ms + FAST_PERIOD_MS;
+            // The successors of a gateway may share its fault. They test together, not one after another.
+            if is_vessel_node(&context.identity) {
+                self.polled_until_ms = self.fast_until_ms;
+            }
         }
         let interval_ms = if clock_ms < self.fast_until_ms && !self.is_unrouted {
             context.links.scale_delay(FAST_INTERVAL_MS)

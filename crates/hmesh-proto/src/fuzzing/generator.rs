@@ -225,6 +225,7 @@ impl<'a> Generator<'a> {
             3 if self.generate_value() => {
                 Message::SiteRetentions(vec![(site, self.generate_time())])
             }
+            3 if self.generate_value() => Message::RequestSubstitute,
             3 if self.generate_value() => {
                 Message::ReachedSites(self.generate_list(Self::generate_site))
             }

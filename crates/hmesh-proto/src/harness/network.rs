@@ -176,6 +176,10 @@ pub struct Network {
     pub cut_pair: Option<[HostIndex; 2]>,
     /// Two groups of hosts that reach all others, but not each other.
     pub cut_groups: [BTreeSet<HostIndex>; 2],
+    /// Pairs of hosts that do not reach each other, in either order.
+    pub cut_links: BTreeSet<[HostIndex; 2]>,
+    /// The hosts whose firewalls let them send the first packet to another site only at a configured seed.
+    pub seed_only_hosts: BTreeSet<HostIndex>,
     /// The side of each host in a network partition. Those that are not listed form one more side.
     pub sides: BTreeMap<HostIndex, usize>,
     /// The last probes, each with its sender and recipient.
@@ -228,6 +232,14 @@ impl Fleet {
     fn route_packet(&mut self, sender: HostIndex, address: SocketAddr) -> Option<HostIndex> {
         let recipient = (0..self.hosts.len())
             .find(|host| self.get_visible_address(*host, sender) == address)?;
+        let is_seed = (self.hosts[sender].config.sites.iter())
+            .any(|site| site.seeds.contains(&address.into()));
+        if self.network.seed_only_hosts.contains(&sender)
+            && !(is_seed || self.is_same_site(sender, recipient))
+            && !self.hosts[recipient].interface.contacted.contains(&sender)
+        {
+            return None;
+        }
         self.hosts[sender].interface.contacted.insert(recipient);
         let Interface {
             is_open, contacted, ..
@@ -245,6 +257,8 @@ impl Fleet {
             && (self.is_same_site(sender, recipient)
                 || self.hosts[sender].interface.has_route
                     && self.hosts[recipient].interface.has_route)
+            && !self.network.cut_links.contains(&[sender, recipient])
+            && !self.network.cut_links.contains(&[recipient, sender])
             && isolated.contains(&sender) == isolated.contains(&recipient)
             && !(left.contains(&sender) && right.contains(&recipient))
             && !(right.contains(&sender) && left.contains(&recipient))

@@ -45,6 +45,10 @@ pub(super) struct LinkTiming {
 }
 
 impl LinkKind {
+    pub fn get_dial_timeout_ms(self) -> i64 {
+        self.get_profile().dial_timeout_ms
+    }
+
     pub(super) fn get_profile(self) -> LinkTiming {
         let terrestrial = LinkTiming {
             dial_timeout_ms: 3000,

@@ -10,6 +10,7 @@ use crate::fleet::summaries::Delivery;
 use crate::fleet::uplink::{handle_reached_sites, handle_silent_mirror};
 use crate::fleet::{
     handle_dialled, handle_hashes, handle_servers, handle_sites, handle_sites_request,
+    handle_substitute_request,
 };
 use crate::link::{Link, LinkKind, SubscriptionKey, is_dialled};
 use crate::log::{Coverage, Entries, PartialExpiry};
@@ -141,6 +142,7 @@ impl Mesh {
                 handle_reached_sites(&mut self.context, connection, sites)
             }
             Message::Servers(list) => handle_servers(&mut self.context, connection, list),
+            Message::RequestSubstitute => handle_substitute_request(&mut self.context, connection),
             Message::Dialled { address, is_seed } => {
                 handle_dialled(&mut self.context, connection, address, is_seed)
             }

@@ -42,6 +42,7 @@ mod partial_views;
 mod parts;
 mod previews;
 mod probes;
+mod reachability;
 mod read_errors;
 mod refill;
 mod relays;

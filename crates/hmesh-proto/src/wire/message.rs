@@ -528,6 +528,9 @@ pub enum Message {
     /// A datagram with the `covered` of a gateway's `Subscribe`. It counts only on a link on which none has
     /// arrived. Releases before 0.3.3 skip it.
     RepeatedSubscription(Coverage),
+    /// The sender cannot dial a server of the receiver's site, and uses the receiver in its place. Releases
+    /// before 0.3.4 skip it.
+    RequestSubstitute,
 }
 
 impl Message {

@@ -123,6 +123,7 @@ mod tests {
             cuts: (directions.iter())
                 .map(|&direction| Cut {
                     hosts: [0].into(),
+                    peers: None,
                     direction,
                 })
                 .collect(),

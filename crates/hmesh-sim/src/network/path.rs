@@ -22,15 +22,21 @@ pub enum CutDirection {
     Inbound,
 }
 
-/// A network partition between `hosts` and all others.
+/// A network partition between `hosts` and `peers`.
 #[derive(Clone)]
 pub struct Cut {
     pub hosts: BTreeSet<HostIndex>,
+    /// `None` stands for all other hosts.
+    pub peers: Option<BTreeSet<HostIndex>>,
     pub direction: CutDirection,
 }
 
 impl Cut {
     pub fn drops_packets(&self, from: HostIndex, to: HostIndex) -> bool {
+        if (self.peers.as_ref()).is_some_and(|peers| !peers.contains(&from) && !peers.contains(&to))
+        {
+            return false;
+        }
         match (self.hosts.contains(&from), self.hosts.contains(&to)) {
             (true, false) => self.direction != CutDirection::Inbound,
             (false, true) => self.direction != CutDirection::Outbound,
@@ -76,7 +82,12 @@ impl Paths {
 
     /// Whether `from` may send the first packet.
     pub fn is_dialable(&self, from: HostIndex, to: HostIndex) -> bool {
-        self.topology.has_inbound_port(to) || self.topology.get_peers(to).contains(&from)
+        let topology = &self.topology;
+        topology.has_inbound_port(to)
+            || topology.get_peers(to).contains(&from)
+            || topology.is_console_admitted
+                && from == topology.get_console()
+                && topology.closed_nodes.contains(&to)
     }
 
     /// Returns the index of the satellite link on the path. Each vessel has one per direction.

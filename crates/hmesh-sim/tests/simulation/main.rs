@@ -7,6 +7,7 @@ mod heal;
 mod outage;
 mod overload;
 mod promises;
+mod reachability;
 mod regressions;
 mod responses;
 mod satellite;

@@ -75,6 +75,7 @@ fn serves_own_site(context: &Context) -> bool {
     is_shore_node(&context.identity)
         && context.membership.is_ready()
         && (context.membership.is_archive()
+            || context.membership.is_substitute()
             || context.logs.has_history_from(i64::MIN)
             || get_own_servers(context).contains(&context.identity.node))
 }

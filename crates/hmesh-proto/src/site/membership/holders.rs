@@ -85,12 +85,29 @@ impl Membership {
         }
     }
 
+    /// Whether a process outside the site uses this node in place of a server that it cannot dial.
+    pub fn is_substitute(&self) -> bool {
+        self.clock_ms < self.substitute_until_ms
+    }
+
+    /// Makes this node a substitute for the next `lease_ms`.
+    pub fn renew_substitute_lease(&mut self, lease_ms: i64) {
+        if !self.is_substitute() {
+            self.invalidate_view(0);
+        }
+        self.substitute_until_ms = self.clock_ms + lease_ms;
+    }
+
     pub(super) fn refresh_holders(&mut self) {
+        let substitute = (self.is_substitute()).then(|| self.credentials.identity().node);
+        if substitute.is_some() {
+            self.invalidate_view(self.substitute_until_ms - self.clock_ms);
+        }
         let view = &self.view;
         // A small one that became a leaf would have room again, and copy the history over and over.
         let open = (view.order.iter().copied()).filter(|node| self.get_status(*node).can_serve());
         let mut possible_servers = Vec::from_iter(open.take(REPLICA_COUNT));
-        possible_servers.extend(view.get_servers());
+        possible_servers.extend(view.get_servers().iter().chain(&substitute));
         let has_role =
             |node: &NodeId| view.archives.contains(node) || possible_servers.contains(node);
         let (mut holders, mut core, mut stand_ins) = (Vec::new(), Vec::new(), Vec::new());

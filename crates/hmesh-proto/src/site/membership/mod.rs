@@ -96,6 +96,7 @@ pub struct View {
     /// One for each of `core`.
     core_tiers: Vec<holders::Tier>,
     /// The servers, and the first three members that other sites can dial even if their budgets are small.
+    /// It includes this node while it is a substitute.
     pub possible_servers: Vec<NodeId>,
     /// The servers that other sites are told of.
     pub offered_servers: Vec<NodeId>,
@@ -180,6 +181,8 @@ pub struct Membership {
     hello_answers: hmesh_correlate::TokenBucket,
     status: MemberStatus,
     slowness: slowness::Slowness,
+    /// Until then, a process outside the site uses this node in place of a server.
+    substitute_until_ms: i64,
     /// When `view` must next be recomputed.
     view_due_ms: i64,
     instance: u32,
@@ -241,6 +244,7 @@ impl Membership {
                 ..MemberStatus::default()
             },
             slowness: Default::default(),
+            substitute_until_ms: 0,
             view_due_ms: 0,
             instance: random.random(),
             roster_secret: derive_roster_secret(&random),

@@ -4,6 +4,8 @@
 //! Only certified sites spread and have logs. A site that is merely configured is dialled, and
 //! counts in this process's shore majority.
 
+mod substitutes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
@@ -12,6 +14,7 @@ use hmesh_identity::{Certificate, Identity, MAX_NAME_BYTES, NodeId, Role, SiteId
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+pub use self::substitutes::{SUBSTITUTE_LEASE_MS, Substitutes};
 use crate::Address;
 use crate::config::SiteConfig;
 use crate::log::{ANNOTATION_SCOPE, FLEET_SCOPE, RESPONSE_SCOPE};
@@ -29,6 +32,13 @@ pub fn is_vessel_node(identity: &Identity) -> bool {
     identity.role == Role::Node && identity.uplink == Uplink::Satellite
 }
 
+/// Whether a mirror dials a lower-ranked one, because that one does not subscribe.
+pub struct MirrorPush {
+    pub is_active: bool,
+    /// The last time at which `is_active` was the opposite of whether the recipient was subscribed.
+    pub consistent_ms: i64,
+}
+
 pub struct Site {
     pub config: SiteConfig,
     /// The configured addresses.
@@ -37,6 +47,9 @@ pub struct Site {
     pub contacts: Vec<SocketAddr>,
     certificate: Option<Certificate>,
     pub servers: Vec<(NodeId, SocketAddr)>,
+    pub substitutes: Substitutes,
+    /// On a mirror of this site, the state of each lower-ranked one.
+    pub mirror_pushes: BTreeMap<NodeId, MirrorPush>,
     /// Whether `servers` are those of a minority of the site, so that the rest must be searched for.
     pub has_minority_servers: bool,
     /// The `ServerList::lacks_history` that came with `servers`.
@@ -180,6 +193,8 @@ impl Directory {
             contacts: Vec::new(),
             certificate: None,
             servers: Vec::new(),
+            substitutes: Substitutes::default(),
+            mirror_pushes: BTreeMap::new(),
             has_minority_servers: false,
             has_incomplete_servers: false,
             is_open: false,

@@ -1,0 +1,14 @@
+# V105: a gateway that loses its route ashore delays alerts by 8 s, and five such holders by 22 s
+- Class: P
+- State: partly fixed
+- Found by: an independent test
+- Test: `the_successors_of_a_gateway_without_a_route_test_theirs_together`; expected to fail: `alerts_are_timely_after_the_holders_of_a_vessel_have_lost_their_route`
+- Cost: two small route tests by each node of a vessel after a demotion
+
+A contact proves a gateway's route for 3 s. Its demotion then takes one answer timeout of 900 ms, and three more between two reports of a member. A node without a role
+tests its route every 300 s, so each successor began that wait anew.
+
+All nodes of a vessel now test their routes when one is demoted, so the delay no longer grows with the number of nodes that share the fault.
+
+**Open:** the first demotion still takes about 8 s, and its successors one more round, against a deadline of 5 s. The waits keep packet loss from moving the gateway.
+A fix would have the standby upload as soon as the uplink is silent, without awaiting the demotion. That was not tried.
