@@ -140,6 +140,11 @@ pub enum SubmitError {
     /// No peer would accept the events.
     #[error("the key of this node is revoked; send the events to another node")]
     KeyRevoked,
+    /// No further evidence would get copies on two other nodes.
+    #[error(
+        "fewer than three archives of this site are available, and the nodes that stand in for them have used up their disk_budget_mib"
+    )]
+    StandInsFull,
 }
 
 /// Which stored verdicts wait for their [`Output::Verdict`].

@@ -115,6 +115,8 @@ pub struct Floors {
     pub decision_ms: i64,
     /// The formerly mirrored sites, of whose evidence nothing is kept.
     pub released_sites: Vec<SiteId>,
+    /// The floors apply only to the chunks whose stored entries are all in this.
+    pub deletable: Coverage,
 }
 
 impl Floors {
@@ -134,6 +136,7 @@ impl Floors {
             replica_ms: i64::MIN,
             decision_ms: i64::MIN,
             released_sites: Vec::new(),
+            deletable: Coverage::default(),
         }
     }
 }

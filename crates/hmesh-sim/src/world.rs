@@ -471,7 +471,8 @@ impl<'a> World<'a> {
                             .insert(id, Request::Events(submission_index)),
                     ),
                     Err(error) => {
-                        submission.is_site_full = matches!(error, SubmitError::ArchivesFull)
+                        submission.is_site_full =
+                            matches!(error, SubmitError::ArchivesFull | SubmitError::StandInsFull)
                     }
                 }
             }

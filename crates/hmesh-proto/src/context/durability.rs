@@ -1,9 +1,9 @@
 //! Group commit. An acknowledgement or an alert is released only by a completed sync that began
 //! after its entries were written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_api::{Output, SubmissionId, SubmitError};
+use hmesh_api::{ConnectionId, Output, SubmissionId, SubmitError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -11,7 +11,7 @@ use super::Context;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::log::{Coverage, Position};
 use crate::storage::SyncToken;
-use crate::wire::Priority;
+use crate::wire::{Message, Priority, Purpose, SiteMessage, SyncedReport};
 
 /// The delay before peers' entries are synced. P4 allows 5 s.
 pub const REPLICA_SYNC_MS: i64 = 2000;
@@ -19,6 +19,8 @@ pub const REPLICA_SYNC_MS: i64 = 2000;
 /// is converted from the old one.
 const STATE_VERSION: u8 = 1;
 const RETRY_SYNC_MS: i64 = 500;
+/// The requests for a [`SyncedReport`] that arrive within this time share one sync.
+const REPORT_SYNC_MS: i64 = 250;
 /// A sync that takes longer counts as failed until it completes.
 const SYNC_TIMEOUT_MS: i64 = 30_000;
 /// How long a node ranks last after a failed sync.
@@ -57,6 +59,9 @@ pub struct SyncBatch {
     pub verdicts: [Coverage; ReportQueue::ALL.len()],
     /// State values that may be stored only after this sync.
     states: BTreeMap<&'static str, Vec<u8>>,
+    /// The links that get `report`, which describes the disk after this sync.
+    report_recipients: BTreeSet<ConnectionId>,
+    report: SyncedReport,
 }
 
 #[derive(Default)]
@@ -122,6 +127,36 @@ impl Context {
         })
     }
 
+    /// Sends a [`SyncedReport`] on `connection` if the next sync succeeds.
+    pub fn report_after_sync(&mut self, connection: ConnectionId) {
+        (self.durability.next_batch.report_recipients).insert(connection);
+        self.schedule_sync(REPORT_SYNC_MS);
+    }
+
+    /// Passes all signed entries to storage, and returns the report that holds once they are synced.
+    fn prepare_synced_report(&mut self) -> SyncedReport {
+        self.logs.store_replicas();
+        self.logs.storage.persist_replaceable();
+        let (logs, membership, site) = (&self.logs, &self.membership, self.identity.site);
+        let is_complete_archive = membership
+            .view
+            .complete_archives
+            .contains(&self.identity.node)
+            && logs.has_history_from(i64::MIN)
+            && !logs.is_awaiting_reads();
+        let mut positions =
+            logs.select_signed(site, |log| Purpose::Tree.carries_stream(log.stream, true));
+        if is_complete_archive {
+            positions.extend(logs.get_deleted().iter_site(site));
+        }
+        SyncedReport {
+            positions,
+            is_complete_archive,
+            is_short_of_space: logs.history.is_short_of_space,
+            is_exhausted: logs.history.is_exhausted,
+        }
+    }
+
     /// Whether no live peer could replace a damaged entry.
     fn is_sole_holder(&self) -> bool {
         (self.membership.view.alive.iter()).all(|node| *node == self.identity.node)
@@ -172,6 +207,9 @@ impl Context {
             self.logs.store_replicas();
             self.durability.replicas_stored_ms = self.clock_ms;
         }
+        if !self.durability.next_batch.report_recipients.is_empty() {
+            self.durability.next_batch.report = self.prepare_synced_report();
+        }
         // The slack lets the next acknowledgement's sync serve both purposes.
         self.durability.due_ms = (self.logs.has_unstored_replicas && !is_peripheral)
             .then_some(replicas_due_ms + REPLICA_SYNC_MS / 4);
@@ -199,6 +237,10 @@ impl Context {
         }
         match &result {
             Ok(()) => {
+                for connection in batch.report_recipients {
+                    let report = SiteMessage::Synced(batch.report.clone());
+                    self.links.send(connection, Message::Site(report));
+                }
                 for (name, value) in batch.states {
                     self.logs.storage.store_state(name, value);
                     self.schedule_sync(REPLICA_SYNC_MS);

@@ -138,14 +138,17 @@ impl Storage for MemoryStorage {
             .unwrap_or(Floors::keep_all(NodeId(0)));
         let has_mixed_segments = content.has_mixed_segments;
         let expired = content.chunks.extract_if(.., |(log, _), record| {
+            let (_, sequences) = get_positions(record);
+            let is_deletable = floors.deletable.contains_range(*log, &sequences);
             record.times.newest_ms
                 < match log.stream {
                     Stream::Control | Stream::Annotation | Stream::Withheld => before_ms,
                     _ if has_mixed_segments => i64::MIN,
-                    Stream::Verdict | Stream::Notice | Stream::Settlement => {
+                    Stream::Verdict | Stream::Notice | Stream::Settlement if is_deletable => {
                         before_ms.max(floors.decision_ms)
                     }
-                    _ if log.origin == floors.own_node => evidence_before_ms,
+                    Stream::Verdict | Stream::Notice | Stream::Settlement => before_ms,
+                    _ if log.origin == floors.own_node || !is_deletable => evidence_before_ms,
                     _ => evidence_before_ms.max(floors.get_replica_ms(log.site)),
                 }
         });

@@ -42,6 +42,8 @@ pub struct RetainedHistory {
     pub complete_ms: i64,
     /// Whether the budget has no room for peers' evidence at all.
     pub is_exhausted: bool,
+    /// Whether this node, which is no required archive, is close to deleting or refusing peers' evidence.
+    pub is_short_of_space: bool,
     /// The size of the files in the data directory that the storage does not manage.
     pub external_bytes: u64,
     /// The time by which data expires: this process's wall clock, as far as another site has confirmed it.
@@ -81,6 +83,7 @@ impl Default for RetainedHistory {
             floor_ms: i64::MIN,
             complete_ms: i64::MIN,
             is_exhausted: false,
+            is_short_of_space: false,
             external_bytes: 0,
             confirmed_ms: None,
             peer_clock_ms: None,

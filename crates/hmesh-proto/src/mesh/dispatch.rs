@@ -474,6 +474,8 @@ impl Mesh {
                     is_receiving_backlog,
                 )
             }
+            SiteMessage::RequestSynced => self.context.report_after_sync(connection),
+            SiteMessage::Synced(report) => self.retention.handle_synced_report(peer.node, report),
             SiteMessage::RequestDecided(episodes) => {
                 handle_decided_request(&mut self.context, &mut self.replicas, connection, &episodes)
             }

@@ -1029,3 +1029,115 @@ fn a_split_vessel_whose_mirror_lacks_history_decides_after_its_heal() {
     fleet.network.cut_pair = None;
     fleet.expect_alert(&key, 30_000);
 }
+
+/// Returns how many of `hosts` store each evidence entry of `origin`, at least.
+fn count_copies(fleet: &Fleet, origin: HostIndex, hosts: std::ops::Range<HostIndex>) -> usize {
+    let node = fleet.get_identity(origin).node;
+    let content = fleet.hosts[origin].storage.lock_content();
+    let own_chunks = Vec::from_iter(
+        (content.chunks.iter())
+            .filter(|((log, _), _)| log.origin == node && log.stream.is_evidence())
+            .map(|(id, record)| (*id, record.entries.count())),
+    );
+    drop(content);
+    let count_hosts = |(id, entry_count): &(_, u64)| {
+        let has_chunk = |host: &HostIndex| {
+            let content = fleet.hosts[*host].storage.lock_content();
+            (content.chunks.get(id)).is_some_and(|record| record.entries.count() == *entry_count)
+        };
+        hosts.clone().filter(has_chunk).count()
+    };
+    own_chunks.iter().map(count_hosts).min().unwrap()
+}
+
+#[test]
+fn stand_ins_without_archives_delete_nothing_and_the_site_refuses_events_once_none_has_room() {
+    let mut fleet = start_fleet(&[("port", 14)], |host| if host < 5 { 90_000 } else { 2000 });
+    fleet.run_for(4 * REPAIR_MS);
+    (0..5).for_each(|host| fleet.stop_host(host));
+    fleet.run_for(REPAIR_MS);
+    let mut entry_count = 0;
+    let refusal = loop {
+        let origin = 5 + entry_count / 64 % 9;
+        if let Err(refusal) = fleet.get_mesh(origin).check_space() {
+            break refusal;
+        }
+        let filler = build_filler(fleet.now.unix_ms)[..64].to_vec();
+        fleet.submit_contributions(origin, filler);
+        fleet.run_for(TIMELY_MS);
+        entry_count += 64;
+        assert!(
+            entry_count < 9 * 2000,
+            "the site accepts more than it can store"
+        );
+    };
+    assert!(entry_count > 3500, "{refusal} after {entry_count} entries");
+    fleet.run_for(REPAIR_MS);
+    for origin in 5..14 {
+        assert!(count_copies(&fleet, origin, 5..14) >= 3, "host {origin}");
+    }
+
+    (0..5).for_each(|host| fleet.restart_host(host));
+    fleet.run_for(5 * REPAIR_MS);
+    for origin in 5..14 {
+        assert_eq!(count_copies(&fleet, origin, 0..5), 5);
+        assert!(count_evidence(&fleet, origin) < 1600);
+        assert_eq!(try_submit_event(&mut fleet, origin), Ok(()));
+    }
+}
+
+#[test]
+fn nearly_full_archives_delete_nothing_until_their_three_larger_successors_are_complete() {
+    let mut fleet = start_fleet(&[("port", 9)], |host| if host < 5 { 610 } else { 600 });
+    for index in 0..4 {
+        fleet.submit_contributions(8, build_filler(START_MS - index));
+    }
+    age_fleet(&mut fleet);
+    fleet.stop_host(8);
+    for host in 0..5 {
+        let mut stalled = std::collections::BTreeSet::new();
+        fleet.add_filter(host, move |recipient, payload| {
+            if matches!(payload, Payload::Pieces(Priority::Backlog, _)) {
+                stalled.insert(recipient);
+            }
+            !(is_backlog(payload) && stalled.contains(&recipient))
+        });
+    }
+    for host in 5..8 {
+        fleet.hosts[host].config.disk_budget_mib = Some(3000);
+        fleet.restart_host(host);
+    }
+    fleet.run_for(5 * REPAIR_MS);
+    assert!((0..5).all(|host| count_evidence(&fleet, host) >= 512));
+    for host in 0..5 {
+        fleet.hosts[host].filters.clear();
+        fleet.restart_host(host);
+    }
+    fleet.run_for(6 * REPAIR_MS);
+    let has_history = Vec::from_iter((0..8).map(|host| count_evidence(&fleet, host) >= 512));
+    assert_eq!(has_history, [&[false; 5][..], &[true; 3]].concat());
+}
+
+#[test]
+fn a_side_of_leaves_that_cannot_store_its_history_keeps_detecting_with_old_evidence() {
+    let mut fleet = start_fleet(&[("port", 12)], |host| if host < 5 { 900_000 } else { 1 });
+    (5..12).for_each(|host| fleet.hosts[host].storage.lock_content().bytes_per_entry = 0);
+    let keys = Vec::from_iter((5..12).map(|host| build_key(SMALL_RULE, &format!("old-{host}"))));
+    for (host, key) in (5..12).zip(&keys) {
+        fleet.submit_events(host, key, 0..2);
+        for index in 0..32 {
+            fleet.submit_contributions(host, build_filler(START_MS - 64 * host as i64 - index));
+        }
+    }
+    fleet.run_for(6 * REPAIR_MS);
+    (5..12).for_each(|host| fleet.hosts[host].storage.lock_content().bytes_per_entry = 40);
+    fleet.network.isolated = (0..5).collect();
+    fleet.run_for(3 * REPAIR_MS);
+    for (index, key) in keys.iter().enumerate() {
+        fleet.submit_events(5 + (index + 1) % 7, key, 2..3);
+    }
+    fleet.run_for(REPAIR_MS);
+    for key in &keys {
+        assert!((5..12).any(|host| fleet.has_verified_alert(host, key)));
+    }
+}

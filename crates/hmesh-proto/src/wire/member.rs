@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use hmesh_identity::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::log::Extent;
+use crate::log::{Coverage, Extent};
 
 /// Why a node ranks after the others for every role. A later variant ranks later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,6 +75,18 @@ impl MemberStatus {
     pub fn can_serve(&self) -> bool {
         self.is_ready && self.is_open && !self.is_exhausted()
     }
+}
+
+/// What a member has on disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SyncedReport {
+    /// The signed entries of its site. A complete archive adds those that have expired there.
+    pub positions: Coverage,
+    /// Whether it has the whole history, and deletes nothing early.
+    pub is_complete_archive: bool,
+    /// Whether it will soon refuse its peers' evidence unless it can delete some.
+    pub is_short_of_space: bool,
+    pub is_exhausted: bool,
 }
 
 /// One running member.

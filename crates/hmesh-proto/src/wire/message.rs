@@ -253,6 +253,9 @@ pub enum SiteMessage {
         /// Each with the epoch of its log.
         ranges: Vec<(u64, std::ops::Range<u64>)>,
     },
+    /// Asks which of the site's entries the receiver has on disk. It answers after its next sync.
+    RequestSynced,
+    Synced(super::SyncedReport),
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

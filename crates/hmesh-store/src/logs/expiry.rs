@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use hmesh_log::{Coverage, LogId};
+use hmesh_log::{Coverage, Floors, LogId};
 
 use super::catalog::EXPIRED_PREFIX;
 use super::segment::{Class, Run};
@@ -14,15 +14,65 @@ use super::{FileId, format_file_name, get_chunk_indexes, remove_obsolete_file, w
 /// Bounds the time for which one call blocks the event loop.
 const MAX_SEGMENTS_PER_CALL: usize = 16;
 
+/// The arguments of one [`hmesh_log::Storage::expire`], and the floors at that time.
+pub(super) struct ExpiryLimits {
+    pub before_ms: i64,
+    pub evidence_before_ms: i64,
+    pub floors: Floors,
+}
+
+impl ExpiryLimits {
+    /// Returns the time below which the chunks of `class` have expired.
+    fn get_expiry_ms(&self, class: Class) -> i64 {
+        match class {
+            Class::OwnEvidence | Class::Replica(_) => self.evidence_before_ms,
+            Class::Decision | Class::Control | Class::Withheld => self.before_ms,
+        }
+    }
+
+    /// Returns the time below which the chunks of `class` are deleted if they are in [`Floors::deletable`].
+    fn get_floor_ms(&self, class: Class) -> i64 {
+        self.get_expiry_ms(class).max(match class {
+            Class::Replica(site) => self.floors.get_replica_ms(site),
+            Class::Decision => self.floors.decision_ms,
+            Class::OwnEvidence | Class::Control | Class::Withheld => i64::MIN,
+        })
+    }
+}
+
 impl Store {
-    /// `get_limit_ms` returns the time below which the chunks of a class have expired.
-    pub(super) fn expire_chunks(&mut self, get_limit_ms: impl Fn(Class) -> i64) -> io::Result<()> {
-        let own_node = self.catalog.floors.own_node;
-        let get_log_limit_ms = |log| get_limit_ms(Class::of_log(log, own_node));
-        let expired = self
-            .memtable
-            .iter_records()
-            .filter(|record| record.times.newest_ms < get_log_limit_ms(record.log));
+    /// Returns the time below which the chunks that overlap `sequences` of `log` are deleted.
+    fn get_limit_ms(&self, limits: &ExpiryLimits, log: LogId, sequences: &Range<u64>) -> i64 {
+        let class = Class::of_log(log, limits.floors.own_node);
+        let mut stored = (self.coverage).intersect(log, widen_to_chunks(log, sequences));
+        match stored.all(|range| limits.floors.deletable.contains_range(log, &range)) {
+            true => limits.get_floor_ms(class),
+            false => limits.get_expiry_ms(class),
+        }
+    }
+
+    /// Whether half of the entries of `runs` have expired or are deletable. Otherwise the deletion of their
+    /// segment would rewrite the same chunks in every call.
+    fn is_mostly_deletable(&self, limits: &ExpiryLimits, runs: &[Run]) -> bool {
+        let (mut entry_count, mut kept) = (0, Coverage::default());
+        for run in runs {
+            entry_count += run.sequences.end - run.sequences.start;
+            let class = Class::of_log(run.log, limits.floors.own_node);
+            if run.times.newest_ms >= limits.get_expiry_ms(class) {
+                let stored = self.coverage.intersect(run.log, run.sequences.clone());
+                kept.extend(stored.map(|range| (run.log, range)));
+            }
+        }
+        kept.subtract(&limits.floors.deletable);
+        2 * kept.count_entries() <= entry_count
+    }
+
+    pub(super) fn expire_chunks(&mut self, limits: &ExpiryLimits) -> io::Result<()> {
+        let own_node = limits.floors.own_node;
+        let expired = self.memtable.iter_records().filter(|record| {
+            let sequences = record.log.get_chunk_range(record.first_sequence);
+            record.times.newest_ms < self.get_limit_ms(limits, record.log, &sequences)
+        });
         for (log, sequences, newest_ms) in expired
             .map(|record| {
                 (
@@ -41,7 +91,7 @@ impl Store {
         for id in self.catalog.segments.keys().copied().collect::<Vec<_>>() {
             let segment = &self.catalog.segments[&id];
             let (class, expiry_ms) = (segment.get_class(own_node), segment.expiry_ms);
-            let before_ms = class.map_or(i64::MAX, &get_limit_ms);
+            let before_ms = class.map_or(i64::MAX, |class| limits.get_floor_ms(class));
             let is_being_written = self
                 .flush
                 .as_ref()
@@ -62,8 +112,12 @@ impl Store {
                     .next()
                     .is_none()
             };
-            if expiry_ms < before_ms || runs.iter().all(is_removed) {
-                match self.delete_segment(id, &runs, get_log_limit_ms) {
+            let has_expired = class.is_none_or(|class| expiry_ms < limits.get_expiry_ms(class));
+            if has_expired
+                || expiry_ms < before_ms && self.is_mostly_deletable(limits, &runs)
+                || runs.iter().all(is_removed)
+            {
+                match self.delete_segment(id, &runs, limits) {
                     Ok(is_deleted) => deleted_count += usize::from(is_deleted),
                     Err(error) => result = Err(error),
                 }
@@ -103,7 +157,7 @@ impl Store {
         &mut self,
         id: FileId,
         runs: &[Run],
-        get_limit_ms: impl Fn(LogId) -> i64,
+        limits: &ExpiryLimits,
     ) -> io::Result<bool> {
         let mut expired: Coverage = runs
             .iter()
@@ -112,13 +166,14 @@ impl Store {
         let is_disk_full = self.sync_error == Some(io::ErrorKind::StorageFull);
         let (mut unexpired, mut expired_times) = (Vec::new(), Vec::new());
         for run in runs {
-            let before_ms = get_limit_ms(run.log);
+            let before_ms = self.get_limit_ms(limits, run.log, &run.sequences);
             if run.times.newest_ms < before_ms {
                 expired_times.push((run.log, run.times.newest_ms));
             }
             for index in self.find_unexpired_candidates(id, run, before_ms) {
                 if let Some(record) = self.try_read_chunk((run.log, index))? {
-                    if record.times.newest_ms < before_ms {
+                    let sequences = run.log.get_chunk_sequences(index);
+                    if record.times.newest_ms < self.get_limit_ms(limits, run.log, &sequences) {
                         expired_times.push((run.log, record.times.newest_ms));
                         continue;
                     }

@@ -12,9 +12,9 @@ use hmesh_log::{
 };
 
 use super::catalog::{self, Catalog};
+use super::expiry::ExpiryLimits;
 use super::flush::Flush;
 use super::memtable::Memtable;
-use super::segment::Class;
 use super::wal::{Manifest, Wal, WalFrame};
 use super::{ChunkKey, format_file_name, list_file_ids, set_chunk_end, widen_to_chunks};
 use crate::FileSystem;
@@ -434,18 +434,16 @@ impl Storage for Store {
     }
 
     fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Discarded {
-        let floors = self.catalog.floors.clone();
-        let get_limit_ms = |class| match class {
-            Class::OwnEvidence => evidence_before_ms,
-            Class::Replica(site) => evidence_before_ms.max(floors.get_replica_ms(site)),
-            Class::Decision => before_ms.max(floors.decision_ms),
-            Class::Control | Class::Withheld => before_ms,
+        let limits = ExpiryLimits {
+            before_ms,
+            evidence_before_ms,
+            floors: self.catalog.floors.clone(),
         };
         self.finish_pending_writes();
         self.memtable.end_old_exclusions();
         self.wal.refresh_manifest();
         for result in [
-            self.expire_chunks(get_limit_ms),
+            self.expire_chunks(&limits),
             self.scrub_segments(),
             self.measure_indexes(),
         ] {

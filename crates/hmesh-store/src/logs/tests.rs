@@ -588,6 +588,10 @@ fn a_floor_deletes_replicas_and_keeps_own_evidence_also_from_segments_that_mix_t
         };
         (fixture.store).set_floors(Floors {
             replica_ms,
+            deletable: [own_log, peer_log]
+                .map(|log| (log, 0..u64::MAX))
+                .into_iter()
+                .collect(),
             ..Floors::keep_all(own_node)
         });
         for log in [own_log, peer_log] {
@@ -601,6 +605,32 @@ fn a_floor_deletes_replicas_and_keeps_own_evidence_also_from_segments_that_mix_t
     let count_chunks = |log| chunks.keys().filter(|id| id.0 == log).count();
     assert_eq!(count_chunks(own_log), 600);
     assert!((50..120).contains(&count_chunks(peer_log)));
+}
+
+#[test]
+fn a_floor_deletes_only_the_chunks_whose_entries_are_all_deletable() {
+    for deletable_count in [0, 1, 150, 299] {
+        let mut fixture = Fixture::open(Arc::default());
+        let log = create_log(2, Stream::Evidence);
+        for index in 0..300 {
+            fixture.append_synced(create_chunk(log, index, index as i64));
+        }
+        // The last entry of the following chunk is missing.
+        let end = (deletable_count + 1) * CHUNK_ENTRIES - 1;
+        (fixture.store).set_floors(Floors {
+            replica_ms: i64::MAX,
+            deletable: [(log, 0..end)].into_iter().collect(),
+            ..Floors::keep_all(NodeId(1))
+        });
+        for _ in 0..20 {
+            fixture.store.expire(i64::MIN, i64::MIN);
+            fixture.sync_store().unwrap();
+        }
+        fixture.disk.lose_power(UnsyncedWrites::Drop);
+        let chunks = Fixture::open(fixture.disk).read_all_chunks();
+        assert!((deletable_count..300).all(|index| chunks.contains_key(&(log, index))));
+        assert!(chunks.len() as u64 <= 300 - deletable_count / 2);
+    }
 }
 
 /// Returns a store whose first segment is due at `10 * DAY_MS`, and a chunk in it that is not.

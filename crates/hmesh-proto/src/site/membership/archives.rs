@@ -89,6 +89,17 @@ impl Membership {
         let open = &self.view.open;
         self.view.are_archives_full =
             2 * full_count > required.len() || !open.is_empty() && open.iter().all(is_full);
+        let required = Vec::from_iter(required.iter().map(|(node, _)| *node));
+        let mut complete_archives = self.view.order.clone();
+        complete_archives
+            .retain(|node| required.contains(node) && self.get_status(*node).is_complete());
+        self.view.complete_archives = complete_archives;
+        let peers = self.view.order.iter().filter(|node| **node != own.0);
+        let (exhausted, with_room): (Vec<NodeId>, Vec<NodeId>) =
+            peers.partition(|node| self.is_member_exhausted(**node));
+        self.view.are_stand_ins_full = self.view.lacks_archives()
+            && with_room.len() < REPLICA_COUNT - 1
+            && exhausted.iter().any(|node| !required.contains(node));
         self.view.archive_budget_mib = third_mib;
         self.view.archives = archives.into_iter().map(|(node, _)| node).collect();
     }

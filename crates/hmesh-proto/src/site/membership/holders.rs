@@ -60,7 +60,7 @@ impl View {
 
 impl Membership {
     /// Returns the last status of `node`, which may be this node.
-    fn get_status(&self, node: NodeId) -> MemberStatus {
+    pub(super) fn get_status(&self, node: NodeId) -> MemberStatus {
         (self.members.get(&node)).map_or(self.status, |member| member.status)
     }
 

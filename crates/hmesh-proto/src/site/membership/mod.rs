@@ -85,6 +85,10 @@ pub struct View {
     pub archive_budget_mib: u32,
     /// Whether more than half of those archives are alive and full, or all of `open`.
     pub are_archives_full: bool,
+    /// The responsive archives of at least that budget that have all of the site's evidence.
+    pub complete_archives: Vec<NodeId>,
+    /// Whether archives are missing, and too few of the other members have room to stand in for them.
+    pub are_stand_ins_full: bool,
     /// The responsive members that take the site's evidence, in role order.
     pub holders: Vec<NodeId>,
     /// Those of `holders` that are neither archives nor servers, and rank among the first three.
@@ -121,6 +125,11 @@ impl View {
             .open
             .partition_point(|node| delegates.contains(node) && self.archives.contains(node));
         &self.open[..delegate_count.max(REPLICA_COUNT).min(self.open.len())]
+    }
+
+    /// Whether too few archives are complete and in reach to permit an early deletion.
+    pub fn lacks_archives(&self) -> bool {
+        self.complete_archives.len() < REPLICA_COUNT
     }
 
     /// Returns the live members if they are not more than half of the enrolled ones.

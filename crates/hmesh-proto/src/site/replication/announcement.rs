@@ -68,6 +68,11 @@ impl Replicator {
         !self.announced.positions.is_empty()
     }
 
+    /// Returns the number of announced entries that were missing at the last pruning.
+    pub fn count_announced_entries(&self) -> u64 {
+        self.announced.positions.count_entries()
+    }
+
     /// Returns an upper bound of the event times of the announced evidence, if any has yet to arrive.
     pub fn get_announced_newest_ms(&self) -> Option<i64> {
         (self.lacks_announced_evidence()).then_some(self.announced.newest_ms)

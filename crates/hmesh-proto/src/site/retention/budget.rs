@@ -9,9 +9,12 @@ use crate::timing::DAY_MS;
 
 /// From this share of its budget, a node deletes the sites that it no longer mirrors.
 pub(super) const RELEASE_PERCENT: u64 = 50;
+/// From this share, a node that may delete early asks the archives what they have.
+const SHORTAGE_PERCENT: u64 = 70;
 /// From this share, a node that may do so raises its floor.
 pub(super) const PRESSURE_PERCENT: u64 = 80;
-/// From this share an archive is full. The rest is for the backlogs of other sites.
+/// From this share an archive is full. The rest is for the backlogs of other sites. A node that lacks the
+/// archives to delete anything refuses its peers' evidence, and the rest is for its own.
 pub(super) const FULL_PERCENT: u64 = 90;
 /// A state ends this far below the share at which it began.
 const HYSTERESIS_PERCENT: u64 = 3;
@@ -86,10 +89,13 @@ impl Budget {
         let exceeds = |bytes, percent: u64, is_active: bool| {
             bytes >= get_share_bytes(context, percent - u64::from(is_active) * HYSTERESIS_PERCENT)
         };
-        let is_exhausted = exceeds(lasting_bytes, 100, context.logs.history.is_exhausted);
-        let is_full = is_exhausted
-            || context.membership.is_required_archive()
-                && exceeds(lasting_bytes, FULL_PERCENT, self.is_full);
+        let is_required = context.membership.is_required_archive();
+        let is_standing_in = !is_required && context.membership.view.lacks_archives();
+        let select_percent = |is_reduced| if is_reduced { FULL_PERCENT } else { 100 };
+        let was_exhausted = context.logs.history.is_exhausted;
+        let is_exhausted = exceeds(lasting_bytes, select_percent(is_standing_in), was_exhausted);
+        let is_full = exceeds(lasting_bytes, select_percent(is_required), self.is_full);
+        let is_short_of_space = !is_required && exceeds(self.used_bytes, SHORTAGE_PERCENT, false);
         let (used_mib, budget_mib) = (self.used_bytes >> 20, context.config.disk_budget_mib);
         match (std::mem::replace(&mut self.is_full, is_full), is_full) {
             (false, true) => tracing::error!(
@@ -100,15 +106,18 @@ impl Budget {
             (true, false) => tracing::info!(used_mib, budget_mib, "disk_budget_mib has room again"),
             _ => {}
         }
-        if is_exhausted && !context.logs.history.is_exhausted {
+        if is_exhausted && !was_exhausted {
             tracing::error!(
                 used_mib,
                 budget_mib,
-                "disk_budget_mib is exceeded; refusing the evidence of peers"
+                "disk_budget_mib is used up; refusing the evidence of peers"
             );
         }
         context.logs.history.is_exhausted = is_exhausted;
-        context.membership.announce_fullness(is_full);
+        context.logs.history.is_short_of_space = is_short_of_space;
+        context
+            .membership
+            .announce_fullness(is_full || is_exhausted);
         if (self.samples.back())
             .is_none_or(|(time_ms, _)| context.clock_ms - time_ms >= SAMPLE_INTERVAL_MS)
         {
@@ -128,6 +137,8 @@ impl Budget {
             })
         } else if context.membership.view.are_archives_full {
             Err(SubmitError::ArchivesFull)
+        } else if context.membership.view.are_stand_ins_full {
+            Err(SubmitError::StandInsFull)
         } else {
             Ok(())
         }

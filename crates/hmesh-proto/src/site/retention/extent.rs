@@ -2,10 +2,11 @@
 
 use hmesh_identity::NodeId;
 
+use super::budget::{Budget, PRESSURE_PERCENT, get_share_bytes};
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::link::is_dialled;
-use crate::log::Extent;
+use crate::log::{Coverage, Extent};
 use crate::placement::REPLICA_COUNT;
 use crate::routing::{
     get_role_index, list_complete_holders, partition_other_archives, serves_history,
@@ -21,6 +22,8 @@ pub(super) const ROLE_LINGER_MS: i64 = 120_000;
 const ROLE_DELAY_MS: i64 = 15_000;
 /// The leaves have chosen a holder that copies the history as their parent within this time.
 const ATTACHMENT_MS: i64 = 5000;
+/// An entry takes about 40 bytes in the logs and the index, and more until those are merged.
+const ENTRY_BYTES: u64 = 64;
 
 #[derive(Default)]
 pub struct ExtentSelector {
@@ -32,6 +35,10 @@ pub struct ExtentSelector {
     copy_start_ms: Option<i64>,
     /// The holders that have supplied everything above the present floor.
     finished_sources: Vec<NodeId>,
+    /// Whether the history does not fit, and the archives that would permit a floor are missing.
+    is_history_too_large: bool,
+    /// Whether the logs count entries as deleted that this node has left to other stand-ins.
+    has_omitted_entries: bool,
 }
 
 /// Whether a parent of this starting node may lack entries that this node has missed.
@@ -86,6 +93,52 @@ impl ExtentSelector {
         clock_ms < self.role_end_ms
     }
 
+    /// Gives up the copy of the history if that would fill the disk while nothing may be deleted.
+    pub(super) fn check_history_size(
+        &mut self,
+        context: &Context,
+        replicator: &Replicator,
+        budget: &Budget,
+    ) {
+        let (membership, history) = (&context.membership, &context.logs.history);
+        if membership.is_required_archive() || !membership.view.lacks_archives() {
+            self.is_history_too_large = false;
+            return;
+        }
+        if self.is_history_too_large
+            || !membership.is_ready()
+            || history.complete_ms <= history.floor_ms
+        {
+            return;
+        }
+        let missing_count = if history.extent == Extent::WholeSite {
+            self.is_history_too_large = history.is_exhausted;
+            replicator.count_announced_entries()
+        } else if serves_history(context) {
+            // This node's budget is no larger than theirs.
+            self.is_history_too_large = membership.view.are_archives_full;
+            // A backlog can fill the disk between two reviews. The members' logs are about as large as its own.
+            let own = context.logs.select_held(context.identity.site, |log| {
+                log.stream.is_evidence() && log.origin == context.identity.node
+            });
+            own.count_entries() * (membership.view.order.len() as u64 - 1)
+        } else {
+            0
+        };
+        self.is_history_too_large |= missing_count > 0
+            && budget.used_bytes + missing_count * ENTRY_BYTES
+                >= get_share_bytes(context, PRESSURE_PERCENT);
+    }
+
+    /// Makes this node, which may become a stand-in, not ask for `positions`.
+    pub(super) fn omit_entries(&mut self, context: &mut Context, mut positions: Coverage) {
+        context.logs.retain_missing(&mut positions);
+        if !positions.is_empty() {
+            context.logs.record_deleted(&positions);
+            (self.has_omitted_entries, self.is_history_too_large) = (true, true);
+        }
+    }
+
     fn select_extent(&mut self, context: &Context, has_feeds: bool) -> Extent {
         let (membership, clock_ms) = (&context.membership, context.clock_ms);
         let has_role =
@@ -98,9 +151,15 @@ impl ExtentSelector {
             self.role_end_ms =
                 (self.role_end_ms).max(clock_ms + role_duration_ms.min(ROLE_LINGER_MS));
         }
-        if membership.is_archive() || is_role_lasting || self.is_lingering(clock_ms) {
+        let needs_history =
+            membership.is_archive() || is_role_lasting || self.is_lingering(clock_ms);
+        if needs_history && !self.is_history_too_large {
             Extent::WholeSite
-        } else if get_role_index(context) < REPLICA_COUNT || serves_history(context) || has_feeds {
+        } else if get_role_index(context) < REPLICA_COUNT
+            || serves_history(context)
+            || membership.is_archive()
+            || has_feeds
+        {
             Extent::Unarchived
         } else {
             Extent::OwnLogs
@@ -156,6 +215,9 @@ impl ExtentSelector {
                 ?extent,
                 "the extent of the site's logs on this node has changed"
             );
+            if extent == Extent::WholeSite && std::mem::take(&mut self.has_omitted_entries) {
+                context.logs.forget_deleted_sites(&[context.identity.site]);
+            }
             self.restart_copy();
             replicator.restart_tree_subscriptions(context);
         }

@@ -35,8 +35,6 @@ enum CutFloor {
     Unused,
     /// The node keeps its side's evidence from this time on.
     Lowered(i64),
-    /// That has filled the disk again.
-    Exceeded,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -59,7 +57,7 @@ pub struct Floor {
     /// The size of the other files at the last step.
     step_external_bytes: u64,
     was_exhausted: bool,
-    extent: ExtentSelector,
+    pub(super) extent: ExtentSelector,
 }
 
 impl Floor {
@@ -97,8 +95,13 @@ impl Floor {
         self.pressure_ms > context.unix_ms - get_longest_horizon_ms(context)
     }
 
-    /// Gives up an eighth of the history if space is short. Returns whether to expire data now.
-    pub(super) fn relieve_pressure(&mut self, context: &mut Context, budget: &Budget) -> bool {
+    /// Gives up an eighth of the history if space is short and `may_delete`. Returns whether to expire data now.
+    pub(super) fn relieve_pressure(
+        &mut self,
+        context: &mut Context,
+        budget: &Budget,
+        may_delete: bool,
+    ) -> bool {
         // No event can be dated that far ahead, so a wrong clock has set the floor. If only this node's
         // clock has become slow, its peers' show that.
         if (context.logs.history.peer_clock_ms).is_some_and(|peer_ms| {
@@ -118,7 +121,7 @@ impl Floor {
         // A node of an archive's size may be a server that has not been dialled again yet.
         let is_lingering = self.extent.is_lingering(context.clock_ms);
         let may_be_server = is_lingering && context.membership.has_archive_budget();
-        if context.membership.is_required_archive() || may_be_server {
+        if context.membership.is_required_archive() || may_be_server || !may_delete {
             return false;
         }
         if budget.used_bytes < get_share_bytes(context, PRESSURE_PERCENT)
@@ -127,9 +130,6 @@ impl Floor {
             return false;
         }
         self.next_step_ms = context.clock_ms + PRESSURE_STEP_INTERVAL_MS;
-        if self.cut_floor != CutFloor::Unused {
-            self.cut_floor = CutFloor::Exceeded;
-        }
         self.step_external_bytes = context.logs.history.external_bytes;
         let was_short = self.is_short(context);
         let newest_ms = context.unix_ms - MIN_KEPT_MS;
@@ -173,7 +173,7 @@ impl Floor {
         }
         match self.cut_floor {
             CutFloor::Lowered(floor_ms) => floor_ms,
-            CutFloor::Unused | CutFloor::Exceeded => i64::MAX,
+            CutFloor::Unused => i64::MAX,
         }
     }
 

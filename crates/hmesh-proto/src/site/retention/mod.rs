@@ -2,7 +2,7 @@
 //!
 //! A site's archives keep all its logs for the retention period, and the site refuses events when
 //! they are full. Its other holders keep as much as their budgets allow, which is everything above a *floor*.
-//! A leaf keeps its own logs.
+//! A leaf keeps its own logs. Only `synced_copies` permits a deletion before expiry.
 
 mod budget;
 mod delivery;
@@ -11,9 +11,10 @@ mod floor;
 mod peer_clocks;
 mod release;
 mod site_retentions;
+mod synced_copies;
 
 use hmesh_api::{ConnectionId, Problem, SubmitError};
-use hmesh_identity::{Identity, Role, SiteId};
+use hmesh_identity::{Identity, NodeId, Role, SiteId};
 
 use self::budget::{Budget, RELEASE_PERCENT, get_share_bytes};
 use self::delivery::Deliveries;
@@ -23,17 +24,19 @@ use self::peer_clocks::PeerClocks;
 use self::release::EvidenceRelease;
 use self::site_retentions::PeerRetentions;
 pub use self::site_retentions::handle_site_retentions;
+use self::synced_copies::SyncedCopies;
 use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
 use crate::detect::replicas::Replicas;
 use crate::fleet::directory::is_shore_node;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::summaries::SummaryServer;
-use crate::log::Coverage;
+use crate::log::{Coverage, Extent};
+use crate::placement::REPLICA_COUNT;
 use crate::routing::{get_role_index, list_other_archives};
 use crate::site::replication::{EXPIRED_STATE_NAME, Replicator, review_partial_expiries};
 use crate::storage::Floors;
 use crate::timing::{CLOCK_MARGIN_MS, DAY_MS};
-use crate::wire::ClockReport;
+use crate::wire::{ClockReport, SyncedReport};
 
 const VESSEL_STATE_NAME: &str = "expired-vessel-evidence";
 const HORIZON_STATE_NAME: &str = "longest-horizon";
@@ -49,6 +52,7 @@ pub struct Retention {
     budget: Budget,
     floor: Floor,
     release: EvidenceRelease,
+    synced_copies: SyncedCopies,
     /// Whether the budget has limited this node since its start. Otherwise only expiry has deleted verdicts.
     was_limited: bool,
     /// The retention period for which the subscriptions and the indexes are complete.
@@ -119,6 +123,7 @@ impl Retention {
             budget: Budget::default(),
             floor: Floor::load(context),
             release: EvidenceRelease::load(context),
+            synced_copies: SyncedCopies::default(),
             was_limited: false,
             retention_ms: context.logs.history.retention_ms,
             confirmed_ms: context.logs.history.confirmed_ms.unwrap_or(0),
@@ -131,6 +136,7 @@ impl Retention {
 
     pub fn is_copying_history(&self, context: &Context) -> bool {
         context.membership.is_archive()
+            && context.logs.history.extent == Extent::WholeSite
             && !context.logs.history.is_exhausted
             && !context.logs.has_history_from(self.floor.pressure_ms)
     }
@@ -211,6 +217,7 @@ impl Retention {
         self.apply_longer_retention(context, replicas, replicator);
         review_partial_expiries(context);
         let has_feeds = (feed_server.iter_site_feeds(context.identity.site).next()).is_some();
+        (self.floor.extent).check_history_size(context, replicator, &self.budget);
         self.floor
             .reconcile_floor(context, replicas, replicator, has_feeds);
         self.release.reconcile_role(context, replicas);
@@ -266,7 +273,44 @@ impl Retention {
             (true, false) => tracing::info!("the archives of this site have room again"),
             _ => {}
         }
-        self.floor.relieve_pressure(context, &self.budget)
+        let may_delete = self.poll_copies(context);
+        self.floor
+            .relieve_pressure(context, &self.budget, may_delete)
+    }
+
+    /// Asks the members whose copies this node may soon rely on. Returns whether a higher floor would take effect.
+    fn poll_copies(&mut self, context: &mut Context) -> bool {
+        let (membership, own_node) = (&context.membership, context.identity.node);
+        let view = &membership.view;
+        if view.lacks_archives() {
+            // The successors of the stand-ins must know what to omit before a child subscribes to them.
+            let mut members = Vec::new();
+            if context.is_leaf() && view.own_index < 2 * REPLICA_COUNT {
+                members.extend(view.order.iter().filter(|node| {
+                    view.holders.contains(node) || membership.is_member_exhausted(**node)
+                }));
+            }
+            self.synced_copies.poll_members(context, &members);
+            let positions = self.synced_copies.select_stand_in_copies(context);
+            self.floor.extent.omit_entries(context, positions);
+            return false;
+        }
+        let needs_confirmations = (context.logs.held.iter_logs()).any(|log| {
+            log.stream.is_verdict() || log.stream.is_evidence() && log.origin != own_node
+        }) || !context.is_leaf();
+        let is_deletion_due = context.logs.history.is_short_of_space
+            || self.floor.is_limited(context)
+            || self.release.find_surplus(context).is_some();
+        let archives = match needs_confirmations && is_deletion_due {
+            true => view.complete_archives.clone(),
+            false => Vec::new(),
+        };
+        self.synced_copies.poll_members(context, &archives);
+        !needs_confirmations || self.synced_copies.has_confirmations(context)
+    }
+
+    pub fn handle_synced_report(&mut self, node: NodeId, report: SyncedReport) {
+        self.synced_copies.handle_report(node, report);
     }
 
     /// Returns how long the stored evidence will grow before any expires.
@@ -347,13 +391,17 @@ impl Retention {
             !list_other_archives(context).is_empty() && !replicas.holds_other_sites();
         self.floor.store_floor(context);
         let mut released_sites = self.list_released_sites(context, replicas);
-        if context.identity.role == Role::Node && self.release.prepare_expiry(context, replicas) {
+        let deletable = self.synced_copies.select_deletable(context);
+        if context.identity.role == Role::Node
+            && self.release.prepare_expiry(context, replicas, &deletable)
+        {
             released_sites.push(context.identity.site);
         }
         context.logs.storage.set_floors(Floors {
             own_node: context.identity.node,
             replica_ms: floor_ms,
             released_sites: released_sites.clone(),
+            deletable,
             decision_ms: (self.floor.pressure_ms)
                 .min(context.unix_ms - MIN_KEPT_MS)
                 .min(if has_archives {

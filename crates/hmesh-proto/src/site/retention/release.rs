@@ -29,27 +29,32 @@ impl EvidenceRelease {
         }
     }
 
-    /// Returns whether this node is a leaf that has peers' evidence, all of which is on three archives.
-    fn may_release(&self, context: &Context) -> bool {
+    /// Returns the peers' evidence, if this node has been a leaf for long enough and that is worth deleting.
+    pub(super) fn find_surplus(&self, context: &Context) -> Option<Coverage> {
         if context.clock_ms - self.holder_ms < ROLE_LINGER_MS {
-            return false;
+            return None;
         }
         let (logs, site, own_node) = (&context.logs, context.identity.site, context.identity.node);
         let own = logs.select_held(site, |log| {
             log.stream.is_evidence() && log.origin == own_node
         });
-        let mut peers = logs.select_held(site, |log| {
+        let peers = logs.select_held(site, |log| {
             log.stream.is_evidence() && log.origin != own_node
         });
         let min_count = match self.is_releasing {
             true => 0,
             false => own.count_entries() / MAX_OWN_ENTRY_RATIO,
         };
-        let peer_count = peers.count_entries();
-        peers.subtract(&logs.history.archived);
-        peers.subtract(&logs.revoked);
-        logs.subtract_known_expired(&mut peers);
-        peer_count > min_count && peers.is_empty()
+        (peers.count_entries() > min_count).then_some(peers)
+    }
+
+    /// Returns whether this node is a leaf that has peers' evidence, all of which is `deletable` or has expired.
+    fn may_release(&self, context: &Context, deletable: &Coverage) -> bool {
+        self.find_surplus(context).is_some_and(|mut peers| {
+            peers.subtract(deletable);
+            context.logs.subtract_known_expired(&mut peers);
+            peers.is_empty()
+        })
     }
 
     /// Ends the deletion at once if the node has got a role.
@@ -68,14 +73,19 @@ impl EvidenceRelease {
     }
 
     /// Stores what is archived. Returns whether the expiry pass that follows deletes the peers' evidence.
-    pub fn prepare_expiry(&mut self, context: &mut Context, replicas: &mut Replicas) -> bool {
+    pub fn prepare_expiry(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        deletable: &Coverage,
+    ) -> bool {
         let archived = (context.logs.history.archived).select_common(&context.logs.held);
         if archived != self.stored_archived {
             context.store_state(ARCHIVED_STATE_NAME, &archived);
             self.stored_archived = archived.clone();
         }
         context.logs.history.archived = archived;
-        if !self.may_release(context) {
+        if !self.may_release(context, deletable) {
             self.finish_release(context, replicas);
         } else if !std::mem::replace(&mut self.is_releasing, true) {
             tracing::info!("this leaf deletes its peers' evidence, which three archives have");

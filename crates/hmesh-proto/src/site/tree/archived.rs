@@ -1,5 +1,4 @@
-//! Finds out which entries are on three archives. A stand-in does not need those, and a former holder may
-//! delete them.
+//! Finds out which entries are on three archives. A stand-in does not need those. This permits no deletion.
 //!
 //! A holder asks every archive. A leaf asks one holder, which answers from what it has learned that way.
 
@@ -48,7 +47,7 @@ pub(super) fn select_unarchived(
 }
 
 /// Returns the positions that are in at least [`REPLICA_COUNT`] of `coverages`.
-fn select_replicated<'a>(coverages: impl Iterator<Item = &'a Coverage>) -> Coverage {
+pub fn select_replicated<'a>(coverages: impl Iterator<Item = &'a Coverage>) -> Coverage {
     // The element at index `n` has the positions that were in `n + 1` or more of the coverages so far.
     let mut by_count: [Coverage; REPLICA_COUNT] = Default::default();
     for coverage in coverages {
@@ -80,7 +79,7 @@ impl ArchivePoll {
         let replicated = select_replicated(std::mem::take(&mut self.answers).values());
         context.logs.history.archived.extend(replicated.iter());
         self.next_round_ms = context.clock_ms + POLL_INTERVAL_MS;
-        // A leaf deletes its peers' evidence only on the word of the archives themselves.
+        // A leaf asks its lazy peer about its own logs.
         self.requested = select_unarchived(context, |log| {
             !context.is_leaf() || is_peer_evidence(context, log)
         });

@@ -12,7 +12,7 @@ mod repair;
 use hmesh_api::ConnectionId;
 use hmesh_identity::NodeId;
 
-pub use self::archived::handle_archived_request;
+pub use self::archived::{handle_archived_request, select_replicated};
 pub use self::members::{
     broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
     request_members,

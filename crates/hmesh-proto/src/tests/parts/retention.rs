@@ -49,7 +49,8 @@ fn evidence_expires_and_an_undelivered_verdict_does_not() {
 fn subscriptions_list_a_deleted_log_for_at_most_a_retention_period() {
     let (mut context, mut replicas) = create_node("port");
     let mut retention = Retention::new(&mut context);
-    store_events(&mut context, &issue_node("origin", "port"), 0..1);
+    let origin = issue_node("origin", "mirrored-port");
+    store_events(&mut context, &origin, 0..1);
     context.logs.history.floor_ms = START_MS + DAY_MS;
     let covered_counts = [(); 2].map(|()| {
         advance_time(&mut context, 15 * DAY_MS);
@@ -57,7 +58,10 @@ fn subscriptions_list_a_deleted_log_for_at_most_a_retention_period() {
         let replicator = Default::default();
         retention.expire_data(&mut context, &mut replicas, &replicator);
         assert!(context.logs.held.is_empty());
-        (context.logs.select_covered(context.identity.site, |_| true)).count_entries()
+        (context
+            .logs
+            .select_covered(origin.identity().site, |_| true))
+        .count_entries()
     });
     assert_eq!(covered_counts, [1, 0]);
 }
