@@ -75,6 +75,8 @@ pub struct Host {
     pub faults: BTreeMap<usize, HostFault>,
     /// Whether the disk has a corrupt byte, which any later start may be the first to read.
     pub is_corrupt: bool,
+    /// When a process of this host last handled an input.
+    pub last_step_ms: i64,
 }
 
 impl Host {
@@ -89,6 +91,7 @@ impl Host {
             process: None,
             faults: BTreeMap::new(),
             is_corrupt: false,
+            last_step_ms: i64::MIN,
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod alert_store;
 mod checks;
+mod deletions;
 mod fault;
 mod follower;
 mod history;

@@ -580,6 +580,7 @@ impl<'a> World<'a> {
         if let Err(invariant) = mesh.check_invariants(process.step_count % LOG_CHECK_STRIDE == 0) {
             (history.broken_invariants.entry(invariant)).or_insert((self.now_ms, index));
         }
+        let deleted = mesh.take_early_deletions();
         // Like a real timer, the simulated one has a resolution of 1 ms.
         let timeout_ms =
             match process.queued_inputs.is_empty() && process.busy_until_ms <= self.now_ms {
@@ -595,6 +596,10 @@ impl<'a> World<'a> {
                 .schedule_event(timer_ms, WorldEvent::Timer(index));
         }
         self.schedule_sync_completion(index);
+        self.hosts[index].last_step_ms = self.now_ms;
+        if !deleted.is_empty() {
+            self.audit_deletion(index, &deleted);
+        }
     }
 
     fn schedule_sync_completion(&mut self, index: HostIndex) {

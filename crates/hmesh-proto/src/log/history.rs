@@ -44,6 +44,8 @@ pub struct RetainedHistory {
     pub is_exhausted: bool,
     /// Whether this node, which is no required archive, is close to deleting or refusing peers' evidence.
     pub is_short_of_space: bool,
+    /// What the last expiry pass has deleted, if nothing could have expired. The simulator audits it.
+    pub deleted_early: super::Coverage,
     /// The size of the files in the data directory that the storage does not manage.
     pub external_bytes: u64,
     /// The time by which data expires: this process's wall clock, as far as another site has confirmed it.
@@ -84,6 +86,7 @@ impl Default for RetainedHistory {
             complete_ms: i64::MIN,
             is_exhausted: false,
             is_short_of_space: false,
+            deleted_early: Default::default(),
             external_bytes: 0,
             confirmed_ms: None,
             peer_clock_ms: None,

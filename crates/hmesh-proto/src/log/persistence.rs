@@ -163,6 +163,7 @@ impl LogStore {
             true => i64::MIN,
             false => undelivered_ms,
         };
+        let oldest_ms = self.storage.get_status().oldest_evidence_ms;
         let Discarded {
             expired,
             newest_evidence_ms,
@@ -181,6 +182,10 @@ impl LogStore {
         while let Some((chunk, _)) = damaged.pop_chunk() {
             self.truncated_chunks.insert(chunk);
         }
+        self.history.deleted_early = match oldest_ms >= Some(expiry_ms) {
+            true => expired.clone(),
+            false => Default::default(),
+        };
         self.expired.extend(expired.iter());
         lost.extend(expired.iter());
         self.held.subtract(&lost);

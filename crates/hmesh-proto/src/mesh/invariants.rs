@@ -33,6 +33,25 @@ impl Mesh {
         Ok(())
     }
 
+    /// Returns the unexpired evidence and verdicts of its own site that this node has just deleted. Three
+    /// other nodes must hold them.
+    pub fn take_early_deletions(&mut self) -> Coverage {
+        let logs = &mut self.context.logs;
+        let mut deleted = std::mem::take(&mut logs.history.deleted_early);
+        if deleted.is_empty() {
+            return deleted;
+        }
+        deleted.subtract(&logs.revoked);
+        (deleted.iter_site(self.context.identity.site))
+            .filter(|(log, _)| log.stream.is_evidence() || log.stream.is_verdict())
+            .collect()
+    }
+
+    /// Returns the positions of all entries that this process holds.
+    pub fn get_held_positions(&self) -> &Coverage {
+        &self.context.logs.held
+    }
+
     fn check_view(&self) -> InvariantResult {
         let view = &self.context.membership.view;
         require_invariant(

@@ -1,5 +1,6 @@
 //! The simulated scenarios, in one executable so that they run in parallel.
 
+mod budgets;
 mod failover;
 mod false_alerts;
 mod floods;
