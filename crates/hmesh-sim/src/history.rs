@@ -52,6 +52,7 @@ pub struct ScoreReply {
     pub event: Event,
     /// `None` if the node was not ready.
     pub score: Option<f64>,
+    pub is_complete: bool,
 }
 
 /// An operator's command that reached a running server.

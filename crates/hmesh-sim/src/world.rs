@@ -352,10 +352,7 @@ impl<'a> World<'a> {
                 .expect("the first pack has every unchanged rule")
                 .derive_facts(observation, &origin, &mut facts);
             let contribution = &facts[0].contribution;
-            let score = process
-                .mesh
-                .get_score(&contribution.key, contribution.time_ms)
-                .map(|reply| reply.score);
+            let reply = (process.mesh).get_score(&contribution.key, contribution.time_ms);
             let lookup = hmesh_proto::Lookup::Score(contribution.key.clone(), contribution.time_ms);
             // A node forwards the query once if only the archives have its evidence.
             if let Some(archive) = process.mesh.find_holder(&lookup).filter(|_| may_forward) {
@@ -371,7 +368,8 @@ impl<'a> World<'a> {
                 host: index,
                 time_ms: self.now_ms,
                 event,
-                score,
+                score: reply.as_ref().map(|reply| reply.score),
+                is_complete: reply.is_some_and(|reply| reply.complete),
             });
         }
     }

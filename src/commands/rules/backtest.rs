@@ -165,7 +165,7 @@ impl Evidence {
                 let Some(next) = page.next else {
                     answered_count += 1;
                     if is_partial {
-                        progress.suspend(|| eprintln!("warning: site {name} is cut off or catching up, so its latest evidence may be missing"));
+                        progress.suspend(|| eprintln!("warning: site {name} is cut off, is catching up or has silent nodes, so some of its evidence may be missing"));
                     }
                     break;
                 };

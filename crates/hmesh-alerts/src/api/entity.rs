@@ -289,10 +289,12 @@ pub(super) async fn get_entity(
             report.other_spellings.push(host);
         }
     }
-    let have_answered = answers
-        .iter()
-        .map(|answer| matches!(answer, Some((_, Some(_)))));
-    report.missing_sites = list_missing_sites(&*mesh, &sites, have_answered);
+    // An answer with events is also partial if they are thinned or exceed a limit, which `lower_bound` covers.
+    let are_complete = (sites.iter().zip(&answers)).map(|(site, answer)| {
+        matches!(answer, Some((evidence, Some(_))) if !evidence.is_partial
+            || evidence.event_count > 0 && site.members_alive >= site.members_enrolled)
+    });
+    report.missing_sites = list_missing_sites(&*mesh, &sites, are_complete);
     report.lower_bound =
         !report.missing_sites.is_empty() || !report.scanned && report.searched_rules.is_empty();
     let merge = move || {

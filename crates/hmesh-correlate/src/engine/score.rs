@@ -24,6 +24,8 @@ pub struct ScoreQuery {
     pub since_ms: i64,
     /// Lowers the number of facts after which one call returns.
     pub max_reads_per_call: u64,
+    /// For the caller, which may learn in any call that facts of the key are missing.
+    pub is_lower_bound: bool,
     surplus_search: Option<Box<SurplusSearch>>,
     /// The result of `surplus_search`.
     surplus: Option<Surplus>,
@@ -46,6 +48,7 @@ impl ScoreQuery {
             at_ms,
             since_ms: i64::MIN,
             max_reads_per_call: u64::MAX,
+            is_lower_bound: false,
             surplus_search: None,
             surplus: None,
             sweep: None,

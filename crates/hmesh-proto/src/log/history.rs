@@ -26,9 +26,21 @@ pub enum Extent {
     WholeSite,
 }
 
+/// Whether a holder's copy of its site's history is known to be all that exists. It has no default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Completeness {
+    /// Another holder or a mirror may have more.
+    Unknown,
+    /// It has received everything from a complete holder, or from the site's mirrors.
+    Complete,
+}
+
 /// Archives keep the whole retention period. Other nodes keep their own logs, and what their roles need.
 pub struct RetainedHistory {
     pub extent: Extent,
+    pub completeness: Completeness,
+    /// The wall clock at which this holder last knew all members to answer, and to have delivered their backlogs.
+    pub members_confirmed_unix_ms: Option<i64>,
     /// The positions of this node's site that three archives have confirmed.
     pub archived: super::Coverage,
     /// The verdicts that a console's receipt names.
@@ -79,6 +91,8 @@ impl Default for RetainedHistory {
     fn default() -> Self {
         RetainedHistory {
             extent: Extent::WholeSite,
+            completeness: Completeness::Unknown,
+            members_confirmed_unix_ms: None,
             archived: Default::default(),
             delivered: Default::default(),
             is_restoring_own_logs: false,

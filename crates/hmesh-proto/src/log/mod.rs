@@ -14,5 +14,5 @@ pub use hmesh_log::*;
 pub use hmesh_verdict::proof::{Proof, ProvenFact};
 pub use store::{Appended, LogStore};
 
-pub use self::history::{Extent, MAX_EXPIRED_READS, PartialExpiry};
+pub use self::history::{Completeness, Extent, MAX_EXPIRED_READS, PartialExpiry};
 pub use self::settlement::*;

@@ -77,6 +77,9 @@ impl Mesh {
     fn poll_members(&mut self, time_ms: i64) -> bool {
         let (context, deferred) = (&mut self.context, &mut self.deferred_lookups);
         deferred.observe_core(context);
+        if self.completeness.is_confirming_members(context) {
+            return false;
+        }
         if time_ms < deferred.failover_end_ms {
             context.request_reconciliation();
             return (self.lag_monitor.poll_lagging_members(context, time_ms)).is_empty();

@@ -474,6 +474,11 @@ impl Mesh {
                     is_receiving_backlog,
                 )
             }
+            SiteMessage::Completeness(completeness) => {
+                self.completeness
+                    .handle_announcement(connection, completeness);
+                self.context.request_reconciliation();
+            }
             SiteMessage::RequestSynced => self.context.report_after_sync(connection),
             SiteMessage::Synced(report) => self.retention.handle_synced_report(peer.node, report),
             SiteMessage::RequestDecided(episodes) => {

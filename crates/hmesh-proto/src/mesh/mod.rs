@@ -51,6 +51,7 @@ use crate::query::health::HealthReports;
 use crate::query::host_search::HostSearch;
 use crate::query::lookup::{CopyFinder, CopyParts, Lookups};
 use crate::site::backpressure::Backpressure;
+use crate::site::completeness::CompletenessTracker;
 use crate::site::flood_backup::{BackupHolder, BackupWriter, FilterRecovery, FilterStore};
 use crate::site::lag::LagMonitor;
 use crate::site::membership::MIN_LATENESS_MS;
@@ -91,6 +92,7 @@ pub struct Mesh {
     pub(crate) tree: Tree,
     pub(crate) backpressure: Backpressure,
     pub(crate) lag_monitor: LagMonitor,
+    completeness: CompletenessTracker,
     pub(crate) backup_writer: BackupWriter,
     pub(crate) backup_holder: BackupHolder,
     pub(crate) filter_store: FilterStore,
@@ -146,7 +148,9 @@ impl Mesh {
         let timers = TimerTable::new(&mut random);
         let mut context = Context::new(config, credentials, rules, storage, random, now);
         context.logs.own_identity = Some(Identity::clone(&context.identity));
+        let completeness = CompletenessTracker::load(&mut context);
         let mut mesh = Mesh {
+            completeness,
             control: Control::new(context.rules.clone()),
             retention: Retention::new(&mut context),
             origin: Origin::new(&mut context),
@@ -476,6 +480,12 @@ impl Mesh {
             self.context.membership.refresh_view();
             self.replicas.reconcile_partial(&mut self.context);
             (self.lag_monitor).reconcile_lag(&mut self.context, &self.replicator);
+            self.completeness.reconcile_completeness(
+                &mut self.context,
+                &self.replicas,
+                &mut self.replicator,
+                &mut self.lag_monitor,
+            );
             self.evidence_repair.reconcile_evidence(
                 &mut self.context,
                 &mut self.replicas,

@@ -1,15 +1,17 @@
 //! Score queries. A key may have millions of facts, so they are read in slices.
 
+use std::cell::Cell;
 use std::task::Poll;
 
 use hmesh_api::{ConnectionId, LookupAnswer, RequestId, SiteScore};
-use hmesh_correlate::{Key, ScoreQuery};
+use hmesh_correlate::{Key, ScoreQuery, Source};
 use hmesh_identity::NodeId;
 
 use super::Mesh;
 use crate::detect::decider::{Tier, evaluate_visible};
-use crate::fleet::directory::is_vessel_node;
+use crate::log::{Position, Stream};
 use crate::query::lookup::{MAX_JOBS, REQUEST_TIMEOUT_MS};
+use crate::site::completeness::lacks_evidence_from;
 use crate::wire::Message;
 
 /// A peer's [`crate::Lookup::Score`] that needs more than one slice.
@@ -54,16 +56,26 @@ impl Mesh {
         {
             return Poll::Ready(None);
         }
+        // The origin of a flood log withholds events of the same key.
+        let is_flooded = Cell::new(false);
         let progress = evaluate_visible(
             &self.context,
             &mut self.replicas,
             &mut self.ring,
             Tier::Site,
             |engine, is_visible| {
-                Some(engine.continue_paired_score(query, is_visible))
+                let inspect_source = |source: &Source| {
+                    let is_counted = is_visible(source);
+                    if is_counted && Position::from(*source).log.stream == Stream::Flood {
+                        is_flooded.set(true);
+                    }
+                    is_counted
+                };
+                Some(engine.continue_paired_score(query, &inspect_source))
                     .filter(|_| !engine.is_damaged())
             },
         );
+        query.is_lower_bound |= is_flooded.get();
         let score = match progress.flatten() {
             None => return Poll::Ready(None),
             Some(None) => return Poll::Pending,
@@ -73,14 +85,12 @@ impl Mesh {
             .filter_map(|node| self.find_origin_name(NodeId(*node)))
             .collect();
         sources.sort();
-        let view = &self.context.membership.view;
-        let has_archive = (view.archives.iter()).any(|node| view.get_ready().contains(node));
+        let (context, site) = (&self.context, self.context.identity.site);
         Poll::Ready(Some(SiteScore {
             score: score.score,
             sources,
-            complete: has_archive
-                && view.get_minority().is_none()
-                && (!is_vessel_node(&self.context.identity) || self.shore_contact.has_met_mirror()),
+            complete: !query.is_lower_bound
+                && !lacks_evidence_from(context, &self.replicas, &self.replicator, site, start_ms),
         }))
     }
 
@@ -94,6 +104,19 @@ impl Mesh {
         }
     }
 
+    /// Like [`Self::poll_score`] for the member on `connection`, whose own events the score must include.
+    fn poll_member_score(
+        &mut self,
+        connection: ConnectionId,
+        query: &mut ScoreQuery,
+    ) -> Poll<Option<SiteScore>> {
+        let minority = self.context.membership.view.get_minority();
+        match minority.zip(self.context.links.get_peer(connection)) {
+            Some((visible_nodes, peer)) if !visible_nodes.contains(&peer.node) => Poll::Ready(None),
+            _ => self.poll_score(query),
+        }
+    }
+
     /// Answers a peer at once if one slice suffices, and otherwise queues its request.
     pub(super) fn handle_score_request(
         &mut self,
@@ -102,19 +125,20 @@ impl Mesh {
         at_ms: i64,
         has_arrived: bool,
     ) {
-        let answer = match self.poll_score(&mut ScoreQuery::new(key.clone(), at_ms)) {
-            Poll::Ready(answer) => answer,
-            Poll::Pending if self.score_requests.len() >= MAX_JOBS => None,
-            // It starts again in its turn, so that only one large evaluator is in memory.
-            Poll::Pending => {
-                return self.score_requests.push_back(ScoreRequest {
-                    requester: (connection, request),
-                    query: ScoreQuery::new(key, at_ms),
-                    deadline_ms: self.context.clock_ms + REQUEST_TIMEOUT_MS,
-                    has_arrived,
-                });
-            }
-        };
+        let answer =
+            match self.poll_member_score(connection, &mut ScoreQuery::new(key.clone(), at_ms)) {
+                Poll::Ready(answer) => answer,
+                Poll::Pending if self.score_requests.len() >= MAX_JOBS => None,
+                // It starts again in its turn, so that only one large evaluator is in memory.
+                Poll::Pending => {
+                    return self.score_requests.push_back(ScoreRequest {
+                        requester: (connection, request),
+                        query: ScoreQuery::new(key, at_ms),
+                        deadline_ms: self.context.clock_ms + REQUEST_TIMEOUT_MS,
+                        has_arrived,
+                    });
+                }
+            };
         (self.context.links).send(connection, build_answer(request, answer, has_arrived));
     }
 
@@ -124,7 +148,7 @@ impl Mesh {
             && self.context.clock_ms < pending.deadline_ms
         {
             let (connection, request) = pending.requester;
-            match self.poll_score(&mut pending.query) {
+            match self.poll_member_score(connection, &mut pending.query) {
                 Poll::Pending => self.score_requests.push_front(pending),
                 Poll::Ready(answer) => (self.context.links).send(
                     connection,

@@ -1,6 +1,7 @@
 //! What the nodes of one site do together: membership, logging, replication and retention.
 
 pub mod backpressure;
+pub mod completeness;
 pub mod flood_backup;
 pub mod lag;
 pub mod membership;

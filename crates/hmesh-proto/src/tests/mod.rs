@@ -14,6 +14,7 @@ mod batches;
 mod block_limits;
 mod block_model;
 mod blocks;
+mod completeness;
 mod control;
 mod control_transfer;
 mod copies;

@@ -256,6 +256,8 @@ pub enum SiteMessage {
     /// Asks which of the site's entries the receiver has on disk. It answers after its next sync.
     RequestSynced,
     Synced(super::SyncedReport),
+    /// The state of a holder in the tree, whose backlog the receiver has got.
+    Completeness(crate::log::Completeness),
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

@@ -2,7 +2,7 @@
 //!
 //! During a run, a ready node's score must include what the node itself acknowledged. At the end,
 //! it must include all surviving events of its site. A node may refuse the query at `end_ms`, but
-//! not the retry.
+//! not the retry. A score that claims to be complete must include them at any time.
 
 use std::ops::Range;
 
@@ -16,6 +16,8 @@ use crate::workload::EPOCH_MS;
 const ACKNOWLEDGEMENT_MS: i64 = 250;
 /// A site may refuse events this long after its archives have room again.
 const NOTICE_MS: i64 = 30_000;
+/// A complete score may lack the events that other nodes have acknowledged this recently.
+const PROPAGATION_MS: i64 = 5000;
 const BURST_EVENTS: usize = 4096;
 const BUSY_EVENTS: usize = 64;
 
@@ -89,6 +91,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             time_ms,
             event,
             score,
+            ..
         } = *reply;
         let (lowest, highest) = compute_score_bounds(run, reply);
         let is_valid = match score {
@@ -121,8 +124,11 @@ fn compute_score_bounds(run: &Run, reply: &ScoreReply) -> (f64, f64) {
                     acknowledged_ms < time_ms
                         && !run.history.is_disk_lost(host, submission.sent_ms, time_ms)
                 });
-            let is_required =
-                is_on_own_disk || (time_ms >= run.history.end_ms && run.survivals[index]);
+            let is_claimed = reply.is_complete
+                && (submission.acknowledged_ms)
+                    .is_some_and(|acknowledged_ms| acknowledged_ms + PROPAGATION_MS < time_ms);
+            let is_required = is_on_own_disk
+                || (time_ms >= run.history.end_ms || is_claimed) && run.survivals[index];
             for (event_index, mut copy) in iter_copies(submission, is_required).enumerate() {
                 if copy.event.get_key() != event.get_key() {
                     continue;

@@ -429,6 +429,28 @@ fn a_node_that_resumes_in_a_minority_does_not_count_what_it_received_before_its_
 }
 
 #[test]
+fn a_score_that_claims_to_be_complete_is_exact_under_random_faults() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let mut scenario = generate_random(seed, &list_default_features());
+        let mut queries = Vec::new();
+        for (index, (sent_ms, action)) in scenario.actions.iter().enumerate() {
+            if let Action::Send(host, events) = action
+                && let Some(event) = events.first()
+            {
+                let mut sites = scenario.topology.get_sites();
+                let site =
+                    sites.find(|site| scenario.topology.get_site_hosts(*site).contains(host));
+                let peers = scenario.topology.get_site_hosts(site.unwrap());
+                let query = Action::QueryScore(peers.start + index % peers.len(), *event);
+                queries.push((sent_ms + 5500 + index as i64 % 16 * 1000, query));
+            }
+        }
+        scenario.actions.extend(queries);
+        run_without_violations(&scenario);
+    });
+}
+
+#[test]
 fn a_node_accepts_events_although_the_archives_were_full_when_it_last_heard_them() {
     let mut scenario = Scenario::new(0, Topology::new(&[5], &[]));
     scenario.topology.disk_budgets_mib = vec![128, 128, 128, 64, 64];

@@ -189,9 +189,8 @@ impl EvidenceJob {
                 self.exclude_surplus_events();
                 self.evidence.event_count =
                     self.event_keys.difference(&self.copy_keys).count() as u64;
-                self.evidence.is_partial |= !replicas.is_indexed(site)
-                    || !context.membership.is_ready()
-                    || !context.logs.has_history_from(self.lookup.times.start);
+                self.evidence.is_partial |=
+                    super::has_dropped_evidence(context, replicas, site, self.lookup.times.start);
                 return Some(LookupAnswer::Evidence(std::mem::take(&mut self.evidence)));
             }
         }

@@ -38,6 +38,8 @@ pub struct LogReader {
     end_ms: i64,
     /// All events from this time have been read.
     complete_since_ms: i64,
+    /// Whether a held entry could not be read.
+    pub has_skipped_entries: bool,
 }
 
 impl LogReader {
@@ -55,6 +57,7 @@ impl LogReader {
             round_start_ms: end_ms,
             end_ms,
             complete_since_ms: end_ms,
+            has_skipped_entries: false,
         }
     }
 
@@ -71,7 +74,9 @@ impl LogReader {
             let Some((chunk, offsets)) = self.unread[0].pop_chunk() else {
                 break;
             };
+            let mut unvisited_count = offsets.len();
             (context.logs).visit_entries(chunk, offsets, |position, entry| {
+                unvisited_count -= 1;
                 if let Some(observation) = decode_observation(entry)
                     && observation.get_alert_link().is_none()
                     && self.times.contains(&observation.time_ms)
@@ -79,6 +84,7 @@ impl LogReader {
                     visit(position, observation);
                 }
             });
+            self.has_skipped_entries |= unvisited_count > 0;
         }
         let is_round_complete = self.unread[0].is_empty();
         let max_duration_ms = match is_round_complete {

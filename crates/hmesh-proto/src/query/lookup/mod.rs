@@ -33,7 +33,7 @@ use self::observations::ObservationsJob;
 pub use self::route::{
     LINES_HOP_LIMIT, find_alert_store, find_holder, find_site_holder, list_read_ranges,
 };
-use self::route::{find_holder_link, find_link_toward_origin};
+use self::route::{find_holder_link, find_link_toward_origin, get_oldest_selected_ms};
 use self::scan::SCAN_TIMEOUT_MS;
 pub use self::scan::ScanJob;
 use self::top_keys::TopKeysJob;
@@ -43,6 +43,7 @@ use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::uplink::Gateway;
+use crate::site::completeness::lacks_evidence_from;
 use crate::site::replication::Replicator;
 use crate::timing::BACKLOG_PAUSE_MS;
 use crate::wire::{Message, SiteMessage};
@@ -96,21 +97,31 @@ impl LookupJob {
     }
 }
 
-/// Whether evidence of `site` that its nodes or other holders have is still arriving. A job reads the
-/// index after this call, so a transfer that ends during the job does not make its answer complete.
-fn is_catching_up(
+/// Whether this node may lack evidence of `site` that `lookup` selects. A job reads the index after this
+/// call, so a transfer that ends during the job does not make its answer complete.
+fn is_answer_partial(
     context: &Context,
     replicas: &Replicas,
     replicator: &Replicator,
     site: SiteId,
+    lookup: &Lookup,
 ) -> bool {
+    let since_ms = get_oldest_selected_ms(context, lookup).unwrap_or(context.unix_ms);
     let pause_ms = BACKLOG_PAUSE_MS + context.links.slack_ms;
     !replicas.is_indexed(site)
         || replicator.is_receiving_backlog(context, replicas, site, pause_ms)
-        || match context.is_own_site(site) {
-            true => replicator.is_any_evidence_in_transit(),
-            false => (replicas.get_replica(&site)).is_none_or(|replica| !replica.is_synchronized),
-        }
+        || context.is_own_site(site) && replicator.is_any_evidence_in_transit()
+        || lacks_evidence_from(context, replicas, replicator, site, since_ms)
+}
+
+/// Whether this node has dropped evidence of `site` from `since_ms` on, or its index, since a job began.
+fn has_dropped_evidence(
+    context: &Context,
+    replicas: &Replicas,
+    site: SiteId,
+    since_ms: i64,
+) -> bool {
+    !replicas.is_indexed(site) || !context.logs.has_history_from(since_ms)
 }
 
 #[derive(Default)]
@@ -207,7 +218,7 @@ impl Lookups {
             };
             context.links.send(connection, message);
         } else if has_room && is_local {
-            let is_partial = is_catching_up(context, replicas, replicator, site);
+            let is_partial = is_answer_partial(context, replicas, replicator, site, &lookup);
             self.start_job(context, request, (site, node), lookup, is_partial);
         } else {
             if !has_room {

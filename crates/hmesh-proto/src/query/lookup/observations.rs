@@ -65,7 +65,8 @@ impl ObservationsJob {
             };
             let first = chunk.get_position(offsets.start);
             self.page.next = Some(first);
-            let entries = context.logs.read_entries(chunk, offsets);
+            let entries = context.logs.read_entries(chunk, offsets.clone());
+            self.page.is_partial |= entries.len() < offsets.len();
             self.add_run(context, first, entries);
             if self.page_bytes >= MAX_PAGE_BYTES {
                 break;
@@ -76,9 +77,7 @@ impl ObservationsJob {
         } else if self.page_bytes < MAX_PAGE_BYTES && context.clock_ms < self.deadline_ms {
             return None;
         }
-        self.page.is_partial |= !replicas.is_indexed(site)
-            || !context.membership.is_ready()
-            || !context.logs.has_history_from(self.since_ms);
+        self.page.is_partial |= super::has_dropped_evidence(context, replicas, site, self.since_ms);
         Some(LookupAnswer::Observations(std::mem::take(&mut self.page)))
     }
 

@@ -115,6 +115,20 @@ pub fn find_alert_store(context: &Context, former: Option<NodeId>) -> Option<Nod
     }
 }
 
+/// Returns the event time from which `lookup` reads evidence, if it has one.
+pub(super) fn get_oldest_selected_ms(context: &Context, lookup: &Lookup) -> Option<i64> {
+    Some(match lookup {
+        Lookup::Evidence(lookup) => lookup.times.start,
+        Lookup::Scan(lookup) => lookup.times.start,
+        Lookup::Values(lookup) => lookup.times.start,
+        Lookup::Observations { since_ms, .. } => *since_ms,
+        Lookup::Score(key, at_ms) => {
+            at_ms.saturating_sub(context.rules.get_rule(key.rule)?.horizon_ms())
+        }
+        _ => return None,
+    })
+}
+
 /// Returns the member that answers `lookup`, if this node lacks evidence that it selects.
 pub fn find_holder(
     context: &Context,
@@ -125,19 +139,13 @@ pub fn find_holder(
     if !context.is_own_site(site) || context.identity.role != Role::Node {
         return None;
     }
-    let oldest_ms = match lookup {
-        Lookup::Evidence(lookup) => lookup.times.start,
-        Lookup::Scan(lookup) => lookup.times.start,
-        Lookup::Values(lookup) => lookup.times.start,
-        Lookup::Observations { since_ms, .. } => *since_ms,
-        Lookup::Score(key, at_ms) => {
-            at_ms.saturating_sub(context.rules.get_rule(key.rule)?.horizon_ms())
-        }
-        Lookup::TopKeys { .. } | Lookup::Changes { .. } | Lookup::RepeatFacts(_) => {
-            return find_site_holder(context);
-        }
-        _ => return None,
-    };
+    if matches!(
+        lookup,
+        Lookup::TopKeys { .. } | Lookup::Changes { .. } | Lookup::RepeatFacts(_)
+    ) {
+        return find_site_holder(context);
+    }
+    let oldest_ms = get_oldest_selected_ms(context, lookup)?;
     // A node never receives the part of a refill below its floor, so only an archive sees it end.
     let awaits_refill = !context.logs.has_history_from(i64::MIN)
         && replicator.lacks_refilled_evidence_from(context, oldest_ms);

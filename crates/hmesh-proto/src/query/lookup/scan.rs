@@ -170,9 +170,8 @@ impl ScanJob {
         self.reader.read_slice(context, visit).then_some(())?;
         let complete_since_ms = self.reader.get_complete_since_ms();
         matches.is_partial |= complete_since_ms.is_some()
-            || !replicas.is_indexed(site)
-            || !context.membership.is_ready()
-            || !context.logs.has_history_from(matches.lookup.times.start);
+            || self.reader.has_skipped_entries
+            || super::has_dropped_evidence(context, replicas, site, matches.lookup.times.start);
         Some(LookupAnswer::Scan(
             matches.build_answer(context, complete_since_ms),
         ))

@@ -120,14 +120,14 @@ impl ValuesJob {
             let visit = |position, observation| self.table.add_observation(position, &observation);
             if reader.read_slice(context, visit) {
                 self.answer.complete_since_ms = reader.get_complete_since_ms();
+                self.answer.is_partial |= reader.has_skipped_entries;
                 self.reader = None;
             }
         } else if !self.table.newest.is_empty() {
             self.describe_events(context);
         } else {
-            self.answer.is_partial |= !replicas.is_indexed(site)
-                || !context.membership.is_ready()
-                || !context.logs.has_history_from(self.lookup.times.start);
+            self.answer.is_partial |=
+                super::has_dropped_evidence(context, replicas, site, self.lookup.times.start);
             return Some(LookupAnswer::Values(std::mem::take(&mut self.answer)));
         }
         None

@@ -79,6 +79,7 @@ pub struct View {
     pub alive_count: usize,
     /// Whether more than half of them are in `order`, which follows a failure at once.
     pub has_responsive_majority: bool,
+    pub are_all_responsive: bool,
     /// The enrolled members that keep the whole retention period, whether or not they are alive.
     pub archives: Vec<NodeId>,
     /// The third largest budget. Archives and servers of at least this size never delete anything early.
@@ -582,6 +583,7 @@ impl Membership {
         self.view = View {
             alive_count: count_enrolled(&mut alive.iter().copied()),
             has_responsive_majority: responsive_count * 2 > enrolled_count,
+            are_all_responsive: responsive_count == enrolled_count,
             ready_count: order.partition_point(|(_, status)| status.is_ready),
             own_index: (order.iter().position(|(node, _)| *node == own_node)).unwrap_or(0),
             open,

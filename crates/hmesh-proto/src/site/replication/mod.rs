@@ -126,6 +126,8 @@ pub struct Inbound {
     refill: Option<Coverage>,
     /// Whether the mirror has since named more positions that this gateway lacks.
     is_refill_outdated: bool,
+    /// Whether the mirror has answered the last request for a refill.
+    is_refill_answered: bool,
     required_ms: i64,
     caught_up: [bool; 2],
 }
@@ -147,6 +149,7 @@ impl Inbound {
             has_unreported_history: false,
             refill: None,
             is_refill_outdated: false,
+            is_refill_answered: false,
             required_ms: clock_ms,
             caught_up: [false; 2],
         }
@@ -199,6 +202,13 @@ pub struct Replicator {
 }
 
 impl Replicator {
+    /// Whether the subscriber of `key` has acknowledged its whole backlog.
+    pub fn has_delivered_backlog(&self, context: &Context, key: SubscriptionKey) -> bool {
+        (self.get_outbound(&key)).is_some_and(|outbound| !outbound.has_pending(Priority::Backlog))
+            && (context.links.get(key.1))
+                .is_some_and(|link| link.count_bytes_in_flight(Priority::Backlog) == 0)
+    }
+
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
         self.inbound.retain(|key, _| key.1 != connection);
         self.outbound.retain(|key, _| key.1 != connection);

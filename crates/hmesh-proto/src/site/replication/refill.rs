@@ -15,7 +15,7 @@ use super::{Replicator, is_within_range_limit};
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
-use crate::log::{ChunkId, Coverage, LogStore, Piece, Position, Stream};
+use crate::log::{ChunkId, Completeness, Coverage, LogStore, Piece, Position, Stream};
 use crate::timing::DAY_MS;
 use crate::wire::{Message, Purpose, SyncMessage};
 
@@ -276,9 +276,13 @@ impl Replicator {
                 return;
             }
         }
+        // Only the answer to a request shows that the mirror has compared its copy with the other mirrors'.
+        let needs_answer = context.logs.history.completeness == Completeness::Unknown;
         let upload = (self.outbound.range(get_site_keys(site))).find(|(key, outbound)| {
             outbound.is_satellite_upload()
-                && !(outbound.get_held_by_peer().is_empty() && self.refill_positions.is_empty())
+                && (needs_answer
+                    || !outbound.get_held_by_peer().is_empty()
+                    || !self.refill_positions.is_empty())
                 && (self.inbound.get(key)).is_some_and(|inbound| inbound.is_caught_up())
         });
         let Some((&key, outbound)) = upload.filter(|_| self.has_whole_site(context)) else {
@@ -290,7 +294,7 @@ impl Replicator {
         // A restarted mirror names its deletions only in the answer to a request.
         positions.extend(self.refill_positions.iter());
         context.logs.retain_missing(&mut positions);
-        if !positions.is_empty() {
+        if needs_answer || !positions.is_empty() {
             let request = SyncMessage::RequestRefill {
                 positions,
                 since_ms: get_oldest_needed_ms(context),
@@ -299,8 +303,14 @@ impl Replicator {
         }
         (self.inbound.entry(key)).and_modify(|inbound| {
             inbound.refill = Some(Coverage::default());
-            inbound.is_refill_outdated = false;
+            (inbound.is_refill_outdated, inbound.is_refill_answered) = (false, false);
         });
+    }
+
+    /// Whether a mirror has told this gateway of `site` all that it will send.
+    pub fn has_refill_answer(&self, site: SiteId) -> bool {
+        (self.inbound.range(get_site_keys(site)))
+            .any(|(_, inbound)| inbound.is_refill_answered && !inbound.is_refill_outdated)
     }
 
     /// Makes a gateway consider another refill if its mirror holds `positions` that it lacks.
@@ -326,13 +336,17 @@ impl Replicator {
         key: SubscriptionKey,
         offer: &Coverage,
     ) -> Option<Coverage> {
-        let awaited = self.inbound.get_mut(&key)?.refill.as_mut()?;
+        let inbound = self.inbound.get_mut(&key)?;
+        let awaited = inbound.refill.as_mut()?;
+        inbound.is_refill_answered = true;
         *awaited = offer.iter_site(key.0).collect();
         context.logs.retain_missing(awaited);
-        tracing::info!(
-            entry_count = awaited.count_entries(),
-            "a mirror refills this vessel"
-        );
+        if !awaited.is_empty() {
+            tracing::info!(
+                entry_count = awaited.count_entries(),
+                "a mirror refills this vessel"
+            );
+        }
         // An origin's flood log may hold the originals of another node's copies.
         let evidence = (awaited.iter()).filter(|(log, _)| log.stream.is_evidence());
         Some(evidence.collect())
@@ -367,12 +381,21 @@ impl Replicator {
     pub fn serve_refills(&mut self, context: &mut Context, replicas: &Replicas) {
         self.report_mirrored_history(context, replicas);
         for (&(site, connection), outbound) in &mut self.outbound {
-            if let Some((positions, since_ms)) = outbound.refill_request.take_if(|_| {
-                (replicas.get_replica(&site)).is_some_and(|replica| replica.is_synchronized)
-            }) {
+            let has_unreported_history = (self.inbound.get(&(site, connection)))
+                .is_some_and(|inbound| inbound.has_unreported_history);
+            if let Some((positions, since_ms)) =
+                outbound.refill_request.take_if(|(positions, _)| {
+                    (replicas.get_replica(&site)).is_some_and(|replica| replica.is_synchronized)
+                        && !(positions.is_empty() && has_unreported_history)
+                })
+            {
                 let (offer, expired) = select_offer(&mut context.logs, site, &positions, since_ms);
                 send_expired_positions(context, (site, connection), expired);
                 send_refill_expiry(context, (site, connection), &offer, since_ms);
+                if offer.is_empty() {
+                    let answer = SyncMessage::EvidenceFollows(Coverage::default(), i64::MIN);
+                    context.links.send(connection, Message::Sync(site, answer));
+                }
                 outbound.queue_refill(offer);
                 context.links.schedule_flush(connection, Urgency::Immediate);
             }

@@ -13,7 +13,7 @@ use crate::routing::{
 };
 use crate::site::replication::Replicator;
 use crate::site::tree::{is_index_current, require_member_link};
-use crate::wire::{HistoryState, Priority, Purpose};
+use crate::wire::{HistoryState, Purpose};
 
 /// A node keeps the history for as long as it had its role, up to this time. A role often returns.
 pub(super) const ROLE_LINGER_MS: i64 = 120_000;
@@ -73,10 +73,7 @@ fn exchange_logs(context: &mut Context, replicator: &mut Replicator, source: Nod
     let key = (site, connection);
     replicator.require_subscription(context, key, Purpose::Tree);
     (replicator.get_inbound(&key)).is_some_and(|inbound| inbound.is_caught_up())
-        && (replicator.get_outbound(&key))
-            .is_some_and(|outbound| !outbound.has_pending(Priority::Backlog))
-        && (context.links.get(connection))
-            .is_some_and(|link| link.count_bytes_in_flight(Priority::Backlog) == 0)
+        && replicator.has_delivered_backlog(context, key)
 }
 
 impl ExtentSelector {

@@ -5,7 +5,7 @@ use std::path::Path;
 /// From the lowest to the highest. A module that is not listed has the rank of its parent.
 const MODULE_ORDER: &str = "timing timer address config placement log wire site::membership link \
     fleet::directory context routing detect::replicas site::origin site::replication site::tree \
-    site::backpressure site::lag site::flood_backup control control::annotations control::responses fleet::route_check \
+    site::backpressure site::lag site::completeness site::flood_backup control control::annotations control::responses fleet::route_check \
     fleet::uplink fleet::summaries fleet::ring fleet fleet::site_status fleet::preview detect::proof_server detect::alert_evidence \
     detect::abandoned_searches \
     detect::decider detect::reporter site::retention query::lookup query::diagnosis query::health \
