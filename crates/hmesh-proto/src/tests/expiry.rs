@@ -8,7 +8,17 @@ use crate::log::{Evaluation, SettlementKind};
 
 #[test]
 fn a_cut_off_vessel_whose_clocks_are_a_month_ahead_keeps_its_evidence() {
+    expect_evidence_to_survive_wrong_vessel_clocks(Fleet::start(&[("port", 1), ("vessel", 3)]));
+}
+
+#[test]
+fn a_corrected_error_of_all_clocks_does_not_confirm_a_later_error_of_one_site() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 3)]);
+    step_clocks_and_return(&mut fleet, &[0, 1, 2, 3], 30 * DAY_MS);
+    expect_evidence_to_survive_wrong_vessel_clocks(fleet);
+}
+
+fn expect_evidence_to_survive_wrong_vessel_clocks(mut fleet: Fleet) {
     let (key, vessel) = (build_key(SMALL_RULE, "target"), 1..4);
     fleet.run_for(REPAIR_MS);
     fleet.network.isolated = vessel.clone().collect();

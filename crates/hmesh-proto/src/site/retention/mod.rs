@@ -203,6 +203,7 @@ impl Retention {
     /// Advances the confirmed time, and reports a step of it or of the wall clock.
     fn review_clocks(&mut self, context: &mut Context) {
         self.clocks.update_time(context);
+        self.clocks.store_changes(context);
         self.clocks.announce_changes(context);
     }
 

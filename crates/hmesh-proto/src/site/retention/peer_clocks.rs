@@ -177,6 +177,14 @@ impl PeerClocks {
         } else {
             self.peer_offsets_ms.values().copied().max()
         };
+        // A confirmed time ahead of a corrected clock would let this node's next wrong clock expire data.
+        if uptime_ms - self.steady_since_ms >= RESOLUTION_MS
+            || (self.peer_offsets_ms.values())
+                .any(|offset_ms| is_close(Some(*offset_ms), Some(wall_offset_ms)))
+        {
+            self.confirmed_offset_ms =
+                (self.confirmed_offset_ms).map(|offset_ms| offset_ms.min(wall_offset_ms));
+        }
         self.confirmed_offset_ms = (self.confirmed_offset_ms)
             .max(peer_offset_ms.map(|offset_ms| offset_ms.min(wall_offset_ms)));
         context.logs.history.confirmed_ms =
