@@ -45,6 +45,8 @@ pub struct RetainedHistory {
     pub archived: super::Coverage,
     /// The verdicts that a console's receipt names.
     pub delivered: super::Coverage,
+    /// Whether this node carries the site's entries between two roots that do not reach each other.
+    pub is_bridge: bool,
     /// Whether this leaf may lack entries of its own logs that its parent has yet to return.
     pub is_restoring_own_logs: bool,
     /// Peers' evidence from before this time is deleted to stay within the budget, and not asked for.
@@ -95,6 +97,7 @@ impl Default for RetainedHistory {
             members_confirmed_unix_ms: None,
             archived: Default::default(),
             delivered: Default::default(),
+            is_bridge: false,
             is_restoring_own_logs: false,
             floor_ms: i64::MIN,
             complete_ms: i64::MIN,

@@ -479,6 +479,9 @@ impl Mesh {
                     .handle_announcement(connection, completeness);
                 self.context.request_reconciliation();
             }
+            SiteMessage::RequestBridge => {
+                (self.tree.bridge).handle_request(&mut self.context, peer.node)
+            }
             SiteMessage::RequestSynced => self.context.report_after_sync(connection),
             SiteMessage::Synced(report) => self.retention.handle_synced_report(peer.node, report),
             SiteMessage::RequestDecided(episodes) => {

@@ -262,3 +262,46 @@ fn the_only_open_nodes_of_a_site_are_holders_besides_its_archives() {
     fleet.submit_events(SITE_SIZE, &key, 2..3);
     fleet.expect_alert(&key, TIMELY_MS);
 }
+
+/// Starts a port of five holders and eleven leaves, whose `first_count` first holders do not reach the others.
+fn split_holders(first_count: usize) -> Fleet {
+    let mut fleet = Fleet::start(&[("port", 16)]);
+    fleet.run_for(4 * REPAIR_MS);
+    fleet.network.cut_groups = [(0..first_count).collect(), (first_count..5).collect()];
+    fleet.run_for(15_000);
+    fleet
+}
+
+#[test]
+fn the_events_of_a_root_that_reaches_only_leaves_are_stored_by_the_other_holders() {
+    let mut fleet = split_holders(1);
+    fleet.submit_events(0, &build_key(LARGE_RULE, "target"), 0..60);
+    fleet.run_for(TIMELY_MS);
+    for host in 1..5 {
+        assert_eq!(
+            super::retention::count_stored_entries(&fleet, host, Stream::Evidence),
+            60
+        );
+    }
+}
+
+#[test]
+fn attacks_at_leaves_alert_while_two_groups_of_holders_do_not_reach_each_other() {
+    for first_count in [2, 3] {
+        let mut fleet = split_holders(first_count);
+        let mut keys = Vec::new();
+        for (first, second) in
+            (5..16).flat_map(|first| (5..first).map(move |second| (first, second)))
+        {
+            let key = build_key(SMALL_RULE, &format!("{first}-{second}"));
+            fleet.submit_observations(first, &build_named_events(&key, Some("first"), 0..2));
+            fleet.submit_observations(second, &build_named_events(&key, Some("second"), 2..3));
+            keys.push(key);
+        }
+        fleet.run_for(TIMELY_MS);
+        assert!(
+            keys.iter()
+                .all(|key| fleet.has_verified_alert(fleet.console, key))
+        );
+    }
+}

@@ -258,6 +258,8 @@ pub enum SiteMessage {
     Synced(super::SyncedReport),
     /// The state of a holder in the tree, whose backlog the receiver has got.
     Completeness(crate::log::Completeness),
+    /// The sender is the root of a tree only because it does not reach an earlier member.
+    RequestBridge,
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

@@ -156,6 +156,7 @@ impl ExtentSelector {
             || serves_history(context)
             || membership.is_archive()
             || has_feeds
+            || context.logs.history.is_bridge
         {
             Extent::Unarchived
         } else {

@@ -6,6 +6,7 @@
 //! of coverage, so a changed tree repairs itself. The `repair` module covers the remaining losses.
 
 mod archived;
+mod bridge;
 mod members;
 mod repair;
 
@@ -44,6 +45,7 @@ pub struct Tree {
     lazy_peer: Option<LazyPeer>,
     roster_relay: members::RosterRelay,
     archive_poll: archived::ArchivePoll,
+    pub bridge: bridge::Bridge,
     /// Since when grafts have waited for an announced backlog.
     graft_deferred_ms: Option<i64>,
     /// Whether this run has ever caught up with a ready peer. A node that started alone has not.
@@ -155,6 +157,7 @@ impl Tree {
         {
             replicator.require_subscription(context, (site, connection), Purpose::Tree);
         }
+        self.bridge.reconcile_bridge(context, replicator);
         self.archive_poll.poll_archives(context);
         self.roster_relay.send_changes(context, replicator);
         self.reconcile_lazy_peer(context, replicator);
