@@ -562,16 +562,16 @@ fn collectors_in_any_two_sites_are_two_sources_only_if_each_lacks_an_event() {
 #[test]
 fn equal_floods_are_compared_by_one_digest_request_each_until_they_end() {
     let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
-    let request_count = Rc::new(Cell::new(0));
+    let routes = Rc::new(RefCell::new(Vec::new()));
     for host in 0..fleet.console {
-        let request_count = request_count.clone();
+        let routes = routes.clone();
         fleet.add_filter(host, move |recipient, payload| {
             if let Payload::Message(Message::RequestLookup { lookup, .. }) = payload
                 && let Lookup::Copies(query) = &**lookup
                 && let Some(summary) = &query.summary
             {
                 assert!(!summary.is_listed);
-                request_count.update(|count| count + usize::from(recipient == 6));
+                routes.borrow_mut().push((host, recipient));
             }
             true
         });
@@ -584,10 +584,15 @@ fn equal_floods_are_compared_by_one_digest_request_each_until_they_end() {
         }
     }
     fleet.expect_no_alert(&key, 2 * COPY_WAIT_MS);
-    let count = request_count.take();
-    assert!((10..=20).contains(&count), "{count} requests");
+    let sent = routes.take();
+    // A request that changes its route to the vessel is sent again, to the gateway 5 or straight to host 6.
+    let to_port = sent.iter().filter(|(_, recipient)| *recipient == 0);
+    let to_vessel = sent.iter().filter(|route| **route == (5, 6));
+    for count in [to_port.count(), to_vessel.count()] {
+        assert!((10..=20).contains(&count), "{count} requests");
+    }
     fleet.run_for(COPY_WAIT_MS);
-    assert_eq!(request_count.get(), 0);
+    assert_eq!(routes.take(), []);
 }
 
 #[test]
