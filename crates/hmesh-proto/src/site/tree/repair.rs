@@ -103,6 +103,7 @@ impl Tree {
             let push_ms =
                 context.clock_ms + PULL_TIMEOUT_MS + context.links.find_highest_slack_ms();
             peer.undelivered = Some((lacking, push_ms));
+            peer.next_summary_ms = peer.next_summary_ms.min(push_ms);
         }
     }
 
