@@ -9,7 +9,6 @@ use crate::context::{Context, get_uplink_site_status};
 use crate::timing::STATUS_INTERVAL_MS;
 
 const CONTACT_STATE: &str = "uplink-contact";
-const MIRROR_STATE: &str = "uplink-has-met-mirror";
 /// Twice the interval of the gateway's reports.
 const OUTAGE_MS: i64 = 2 * STATUS_INTERVAL_MS;
 
@@ -27,15 +26,11 @@ pub struct ShoreContact {
     report: ContactReport,
     /// The time of `report` on the protocol's clock, if it arrived in this run.
     reported_ms: Option<i64>,
-    /// The time of the first report of this run.
-    first_reported_ms: Option<i64>,
-    has_met_mirror: bool,
 }
 
 impl ShoreContact {
     pub fn load_report(&mut self, context: &mut Context) {
         self.report = context.load_state(CONTACT_STATE);
-        self.has_met_mirror = context.load_state(MIRROR_STATE);
         self.report.contact_ms.get_or_insert(context.unix_ms);
     }
 
@@ -58,17 +53,7 @@ impl ShoreContact {
                 backlog_entries: site_status.backlog_entries,
                 added_entries: 0,
             };
-            let first_ms = *self.first_reported_ms.get_or_insert(time_ms);
-            if !self.has_met_mirror && time_ms - first_ms >= OUTAGE_MS {
-                self.has_met_mirror = true;
-                context.store_state(MIRROR_STATE, &true);
-            }
         }
-    }
-
-    /// Whether the vessel has had an uplink, since this disk was new, for long enough to start a refill.
-    pub fn has_met_mirror(&self) -> bool {
-        self.has_met_mirror
     }
 
     /// Returns the Unix time of the last contact, or of the first start if there was none.
