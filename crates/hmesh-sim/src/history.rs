@@ -52,6 +52,7 @@ pub struct ScoreReply {
     pub event: Event,
     /// `None` if the node was not ready.
     pub score: Option<f64>,
+    /// Whether it claims to be complete, and the scenario checks that.
     pub is_complete: bool,
 }
 

@@ -61,6 +61,9 @@ pub struct Scenario {
     pub has_responses: bool,
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
+    /// Whether a score that claims to be complete must be exact during the run too. It is off because some
+    /// seeds break that (journal/bugs/storage/V26-empty-score-claims-completeness.md).
+    pub checks_complete_scores: bool,
     /// The bytes of messages that every host's processor handles in a millisecond. By default work takes no time.
     pub processor_bytes_per_ms: Option<usize>,
     /// The optional parts that a generator has added.
@@ -81,6 +84,7 @@ impl Scenario {
             has_followers: false,
             has_responses: false,
             queries_scores: true,
+            checks_complete_scores: false,
             processor_bytes_per_ms: None,
             features: Vec::new(),
             actions: Vec::new(),

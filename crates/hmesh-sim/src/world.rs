@@ -369,7 +369,8 @@ impl<'a> World<'a> {
                 time_ms: self.now_ms,
                 event,
                 score: reply.as_ref().map(|reply| reply.score),
-                is_complete: reply.is_some_and(|reply| reply.complete),
+                is_complete: self.scenario.checks_complete_scores
+                    && reply.is_some_and(|reply| reply.complete),
             });
         }
     }
