@@ -373,6 +373,18 @@ impl Incident {
 
     /// Adds what `site` holds in the evidence window. The caller derives the triage state.
     pub(crate) fn add_evidence(&mut self, site: &str, evidence: SiteEvidence) {
+        // An alert names only its own detection rules. A site's first answer adds the others that the
+        // same events match, which are no new activity.
+        if self.sites.contains(site) && !self.activity.contains_key(site) {
+            let (known, others): (Vec<_>, Vec<_>) = (evidence.last_times_ms.iter())
+                .partition(|(rule, _)| self.detection_rules.contains(*rule));
+            let simultaneous = (others.into_iter())
+                .filter(|(_, time_ms)| known.iter().any(|(_, known_ms)| known_ms == time_ms));
+            extend_list(
+                &mut self.detection_rules,
+                simultaneous.map(|(rule, _)| rule),
+            );
+        }
         let former_counts = (self.sites.len(), self.detection_rules.len());
         extend_list(&mut self.sources, &evidence.nodes);
         for event in evidence.samples.iter().chain(&evidence.events) {

@@ -7,6 +7,8 @@ use proptest::test_runner::RngSeed;
 use serde_json::json;
 
 use super::TestServer;
+use crate::StoredAlert;
+use crate::incident::Incident;
 use crate::store::watchlist::KnownScores;
 use crate::store::{incident_updates, incidents, read_clock};
 use crate::testing::{TIMESPAN_MS, build_alert, submit_alert};
@@ -358,4 +360,19 @@ async fn an_alert_that_is_older_than_the_store_is_late_only_if_its_decision_was(
     }
     let flags = server.list_field("incidents", "", "flags").await;
     assert_eq!(json!(flags), json!([["late"], ["late"], []]));
+}
+
+#[test]
+fn another_rule_of_an_alerts_own_events_is_no_new_activity() {
+    for (other_time_ms, expected_revision) in [(5000, 0), (6000, 1)] {
+        let stored = StoredAlert::new(1, build_alert("a", 1), read_clock());
+        let (mut incident, item) = (Incident::from_alert(&stored), &stored.alert.evidence[0]);
+        let evidence = SiteEvidence {
+            last_times_ms: [(item.rule.clone(), 5000), ("other".into(), other_time_ms)].into(),
+            ..SiteEvidence::default()
+        };
+        incident.add_evidence(&item.site, evidence);
+        assert!(incident.detection_rules.contains("other"));
+        assert_eq!(incident.scope_revision, expected_revision);
+    }
 }

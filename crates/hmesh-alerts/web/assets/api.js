@@ -80,7 +80,7 @@ const RETRY_INTERVAL_MS = 2000;
 const STATUS_MESSAGES = new Map([
   [401, "this token is not valid here."],
   [403, "your token does not permit this."],
-  [409, "a new alert has joined this incident. Review it and try again."],
+  [409, "this incident has gained an alert or new activity. Review it and try again."],
 ]);
 
 /**

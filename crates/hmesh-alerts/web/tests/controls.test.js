@@ -39,7 +39,11 @@ test("Unmute ends the mute beside it, whichever rule the list shows", async () =
     const line = formatLogin(ADDRESS, `staff${index}`, `gate-${number}`, Date.now());
     await cluster.sendLines(`port-01-00${number}`, [line]);
   }
-  incident = await waitForIncident(ADDRESS, ({ rules }) => rules.length > 1);
+  // A close is refused while the incident still gains activity.
+  incident = await waitForIncident(
+    ADDRESS,
+    ({ rules, event_count: eventCount }) => rules.length > 1 && eventCount === 24,
+  );
   const [rule, until] = [incident.rules.at(-1), new Date(Date.now() + 60 * MINUTE_MS)];
   await cluster.fetchJson(`incidents/${incident.stable_id}/mute`, { rule, until });
   await showRoute("#mutes");
