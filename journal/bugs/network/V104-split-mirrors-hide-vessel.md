@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: an independent test
-- Test: `a_vessel_s_episodes_alert_while_the_sites_of_its_mirrors_do_not_reach_each_other`, `five_of_six_ports_may_reach_only_the_sixth`
+- Test: `a_vessel_s_episodes_alert_while_the_sites_of_its_mirrors_do_not_reach_each_other`
 - Cost: during such a cut, further nodes copy the vessel's logs
 
 Each mirror replaced the two that it did not reach, and waited for their lower-ranked successors to dial it. Those reached all three, and so were no mirrors in their own views.

@@ -8,7 +8,7 @@
 A contact proves a gateway's route for 3 s. Its demotion then takes one answer timeout of 900 ms, and three more between two reports of a member. A node without a role
 tests its route every 300 s, so each successor began that wait anew.
 
-All nodes of a vessel now test their routes when one is demoted, so the delay no longer grows with the number of nodes that share the fault.
+All nodes of a vessel now test their routes when one is demoted, so the successors that share the fault are demoted together.
 
-**Open:** the first demotion still takes about 8 s, and its successors one more round, against a deadline of 5 s. The waits keep packet loss from moving the gateway.
+**Open:** in one run on a busy machine, the slowest alert took 6.8 s with the gateway alone and 14.8 s with five holders, against a deadline of 5 s. The waits keep packet loss from moving the gateway.
 A fix would have the standby upload as soon as the uplink is silent, without awaiting the demotion. That was not tried.
