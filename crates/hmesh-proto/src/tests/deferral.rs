@@ -13,14 +13,19 @@ const CHECKPOINT_MS: i64 = 120_000;
 #[test]
 fn the_ring_decides_an_episode_whose_newest_facts_are_all_of_one_site() {
     let (mut fleet, other) = (Fleet::start(&[("port-a", 5), ("port-b", 1)]), 5);
-    submit_host_events(&mut fleet, other, ONE_HOST, 0..4);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_observations(other, &build_named_events(&key, ONE_HOST, 0..3));
     fleet.run_for(TIMELY_MS);
-    submit_host_events(&mut fleet, 0, ONE_HOST, 0..2);
-    submit_host_events(&mut fleet, 1, ONE_HOST, 2..5);
+    // Two nodes each have a fourth event of one time, so the ring's witness needs no copy of the other site.
+    for (host, event_ids) in [(0, &[0, 1, 3][..]), (1, &[2, 4])] {
+        let mut events = build_named_events(&key, ONE_HOST, event_ids.iter().copied());
+        events.last_mut().unwrap().time_ms = START_MS + 3;
+        fleet.submit_observations(host, &events);
+    }
     for (host, first_id) in (0..5).zip((5..).step_by(60)) {
         submit_host_events(&mut fleet, host, ONE_HOST, first_id..first_id + 60);
     }
-    fleet.expect_alert(&build_key(SMALL_RULE, "target"), TIMELY_MS);
+    fleet.expect_alert(&key, TIMELY_MS);
 }
 
 #[test]
