@@ -24,3 +24,7 @@ pub const RANK_WAIT_MS: i64 = 300;
 pub const SINGLE_SITE_WAIT_MS: i64 = 600;
 /// After old evidence has arrived from one site, a ring owner waits this long for the others' verdicts.
 pub const VERDICT_TRANSIT_MS: i64 = 800;
+/// A peer that has answered no request and reported no progress for this long is passed over.
+pub const PROGRESS_TIMEOUT_MS: i64 = 3100;
+/// Reports of progress justify the lack of an answer for this long. A link without either is closed.
+pub const ANSWER_TIMEOUT_MS: i64 = 30_000;

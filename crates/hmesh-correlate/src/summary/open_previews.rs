@@ -54,11 +54,6 @@ impl FleetTable {
         }
     }
 
-    /// Whether `feed` carries a preview.
-    pub fn has_preview(&self, feed: FeedId) -> bool {
-        !self.previews.list_previews(feed).is_empty()
-    }
-
     /// Like [`Self::merge_batch`], for the increments of a [`super::PreviewQueue`]. Each comes once.
     pub fn add_preview_batch(
         &mut self,

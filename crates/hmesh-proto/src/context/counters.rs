@@ -12,6 +12,7 @@ pub struct Counters {
     pub evaluations: u64,
     pub verdicts: u64,
     pub findings: u64,
+    pub proof_requests: u64,
     pub head_requests: u64,
     pub feed_records: u64,
     pub watches: u64,

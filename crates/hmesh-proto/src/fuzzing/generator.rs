@@ -846,6 +846,7 @@ impl<'a> Generator<'a> {
                 site,
                 query: self.generate_proof_query(),
             },
+            15 if self.choose_value(&[true, false, false, false]) => Message::ProofProgress,
             15 => Message::Proof {
                 id,
                 priority,

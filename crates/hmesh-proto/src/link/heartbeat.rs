@@ -48,6 +48,9 @@ impl Links {
         if link.kind != LinkKind::Site {
             self.wan_received_ms = Some(self.clock_ms);
         }
+        if matches!(message, Message::Proof { .. } | Message::ProofProgress) {
+            link.proof_progress_ms = self.clock_ms;
+        }
         let has_resumed = link.stalled_ms.take().is_some();
         if has_resumed {
             link.progress_ms = self.clock_ms;

@@ -10,6 +10,7 @@ mod heartbeat;
 mod pacing;
 mod ping;
 mod repeats;
+mod request_window;
 mod shares;
 mod site_status_cursor;
 mod state;
@@ -26,12 +27,14 @@ use hmesh_correlate::TokenBucket;
 use hmesh_identity::{Identity, SiteId};
 
 pub use self::dialling::DialFailure;
+pub use self::request_window::RequestWindow;
 pub use self::shares::Shares;
 pub use self::site_status_cursor::{SiteStatusCursor, TRANSIT_MS};
 pub use self::state::{Link, LinkKind, Urgency};
 use self::time_scale::TimeScale;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use self::urgent::UrgentFlow;
+use crate::timing::PROGRESS_TIMEOUT_MS;
 use crate::wire::{Message, Priority};
 
 /// Several times the links of a delegate in a fleet of 55 sites.
@@ -116,6 +119,15 @@ impl Links {
     pub fn find_highest_slack_ms(&self) -> i64 {
         let peer_slacks_ms = self.links.values().map(|link| link.peer_slack_ms);
         peer_slacks_ms.fold(self.slack_ms, i64::max)
+    }
+
+    /// Returns when the holder on `connection` will have shown no progress on proofs for too long, if one
+    /// has been awaited since `since_ms`.
+    pub fn find_proof_timeout_ms(&self, connection: ConnectionId, since_ms: i64) -> i64 {
+        let start_ms = self.get(connection).map_or(since_ms, |link| {
+            link.proof_progress_ms.max(since_ms) + self.slack_ms.max(link.peer_slack_ms)
+        });
+        start_ms + PROGRESS_TIMEOUT_MS
     }
 
     /// Returns the established links that satisfy `predicate`.

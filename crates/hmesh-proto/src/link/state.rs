@@ -179,6 +179,8 @@ pub struct Link {
     pub(super) acknowledged_ms: Option<i64>,
     /// When live data was last acknowledged, or first sent after all earlier data had been.
     pub(super) progress_ms: i64,
+    /// When a `Proof` or a `ProofProgress` last arrived.
+    pub(super) proof_progress_ms: i64,
     pub(super) paced_until_ms: i64,
     pub(super) flush_ms: Option<i64>,
     pub(super) queued: Vec<Message>,
@@ -232,6 +234,7 @@ impl Link {
             awaiting_ms: None,
             acknowledged_ms: None,
             progress_ms: clock_ms,
+            proof_progress_ms: clock_ms,
             paced_until_ms: clock_ms,
             flush_ms: None,
             queued: Vec::new(),
@@ -248,6 +251,11 @@ impl Link {
     pub fn count_bytes_in_flight(&self, priority: Priority) -> u64 {
         let flow = &self.flows[priority as usize];
         flow.sent_bytes - flow.acknowledged_bytes
+    }
+
+    /// Returns how long the bytes in flight on the channel of `priority` take on the slowest link.
+    pub fn get_max_transit_ms(&self, priority: Priority) -> i64 {
+        self.count_bytes_in_flight(priority) as i64 / SLOWEST_BYTES_PER_MS
     }
 
     pub fn has_window(&self, priority: Priority) -> bool {

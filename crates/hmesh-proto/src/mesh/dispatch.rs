@@ -93,7 +93,7 @@ impl Mesh {
         let is_shore_link = is_shore_node(&peer) && is_shore_node(&self.context.identity);
         match message {
             Message::Unknown(_) => self.context.count_drop("message_unknown"),
-            Message::Heartbeat { .. } => {}
+            Message::Heartbeat { .. } | Message::ProofProgress => {}
             Message::Ping(sent_ms) => self.context.links.send(connection, Message::Pong(sent_ms)),
             Message::Pong(sent_ms) => self.context.links.handle_pong(connection, sent_ms),
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),

@@ -444,8 +444,11 @@ impl Mesh {
                 &mut self.feed_server,
             )
             | (self.preview_relay).run_slice(&mut self.context, &mut self.feed_server);
-        self.proof_server
-            .answer_proof_requests(&mut self.context, &self.replicas);
+        self.has_unfinished_work |= self.proof_server.answer_proof_requests(
+            &mut self.context,
+            &mut self.replicas,
+            &self.preview_relay,
+        );
         self.flush_links();
         self.backpressure.update_window(&mut self.context);
         self.context.start_due_sync();

@@ -435,6 +435,7 @@ impl Mesh {
             ("preview_record_bytes", "Bytes of summaries that this gateway has sent ahead of its waiting evidence", counts.preview_record_bytes),
             ("preview_facts", "Facts that it has sent ahead because a ring owner watches their key", counts.preview_facts),
             ("preview_chunks", "Chunks that it has sent ahead because a ring owner needs their proof", counts.requested_chunks),
+            ("proof_requests", "Requests for proofs received as a holder", counts.proof_requests),
             ("head_requests", "Proofs that had to wait for a signature from a vessel", counts.head_requests),
             ("feed_records", "Summaries and their changes received as a ring owner", counts.feed_records),
             ("watches_started", "Episodes whose facts this node has requested as a ring owner", counts.watches),

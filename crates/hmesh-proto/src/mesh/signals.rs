@@ -332,6 +332,7 @@ impl Mesh {
         }
         self.replicator.remove_link_state(connection);
         self.feed_server.remove_link_state(connection);
+        self.proof_server.remove_link_state(connection);
         self.ring.remove_link_state(connection);
         self.context.request_reconciliation();
     }

@@ -43,6 +43,7 @@ mod partial_views;
 mod parts;
 mod previews;
 mod probes;
+mod proof_requests;
 mod reachability;
 mod read_errors;
 mod refill;
@@ -119,6 +120,18 @@ fn alter_contributions(piece: &mut Piece, alter: impl FnMut(&mut Contribution)) 
     piece.entries = encode_contributions(&contributions);
 }
 
+/// Makes the recipient skip the message `payload`, which it returns. Unlike a dropped message, the
+/// replacement is acknowledged, and so does not fill the link's window for good.
+fn replace_by_unknown_message(payload: &mut Payload) -> Payload {
+    let Payload::Message(message) = &*payload else {
+        panic!("expected a message, got {payload:?}")
+    };
+    let mut bytes = message.encode();
+    // The first byte is the channel, and the second the variant.
+    bytes[1] = 100;
+    std::mem::replace(payload, Payload::Bytes(bytes))
+}
+
 impl Fleet {
     fn get_credentials(&self, host: HostIndex) -> Credentials {
         self.hosts[host].credentials.clone()
@@ -175,12 +188,12 @@ impl Fleet {
                     !piece.chunk.log.stream.is_verdict() || piece.chunk.log.origin != node
                 });
             }
-            !matches!(
-                payload,
-                Payload::Message(
-                    Message::SummaryReply(_, _, SummaryReply::Verdict(..)) | Message::Notice { .. }
-                )
-            )
+            if let Payload::Message(Message::SummaryReply(_, _, SummaryReply::Verdict(..))) =
+                payload
+            {
+                replace_by_unknown_message(payload);
+            }
+            !matches!(payload, Payload::Message(Message::Notice { .. }))
         });
     }
 

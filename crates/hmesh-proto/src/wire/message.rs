@@ -538,6 +538,8 @@ pub enum Message {
     /// The sender cannot dial a server of the receiver's site, and uses the receiver in its place. Releases
     /// before 0.3.4 skip it.
     RequestSubstitute,
+    /// Repeated while the sender works on the link's `RequestProof`s. Releases before 0.3.4 skip it.
+    ProofProgress,
 }
 
 impl Message {

@@ -14,3 +14,4 @@ mod responses;
 mod satellite;
 mod sides;
 mod slow_roles;
+mod storm_work;

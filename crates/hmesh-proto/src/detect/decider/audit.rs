@@ -18,17 +18,17 @@ use hmesh_verdict::MAX_PROVEN_FACTS;
 use super::cancellation::{SampleCheck, poll_decided};
 use super::candidate::{Decider, Tier};
 use super::get_engine;
-use super::prover::PROOF_TIMEOUT_MS;
+use super::prover::find_unasked_link;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
-use crate::fleet::ring::RingOwner;
+use crate::fleet::ring::{ProofHandle, ProofPurpose, RingOwner};
 use crate::log::Proof;
-use crate::wire::{Message, ProofQuery};
+use crate::timing::PROGRESS_TIMEOUT_MS;
 
 /// An audit waits this much longer than a gateway defers a head, so that it causes no request over
 /// a satellite link.
 const HEAD_TRANSIT_MS: i64 = 2000;
-/// Enough requests to outlast the replacement of a failed feed server.
+/// Enough attempts to outlast the replacement of a failed feed server.
 const MAX_ATTEMPTS: u32 = 3;
 /// Further episodes wait in the engine's queue.
 const MAX_AUDITS: usize = 512;
@@ -45,7 +45,9 @@ struct Audit {
     changed_ms: Option<i64>,
     /// The copies that were stored at its start, up to one request's worth for each site.
     unproven: BTreeMap<SiteId, BTreeSet<Fact>>,
-    requests: BTreeMap<(u64, ConnectionId), SiteId>,
+    requests: BTreeMap<SiteId, ProofHandle>,
+    /// When the first attempt began.
+    attempted_ms: i64,
 }
 
 impl Audit {
@@ -57,6 +59,7 @@ impl Audit {
             changed_ms: None,
             unproven: BTreeMap::new(),
             requests: BTreeMap::new(),
+            attempted_ms: started_ms,
         }
     }
 }
@@ -79,18 +82,24 @@ impl Audits {
     }
 }
 
-fn request_copy_proofs(context: &mut Context, ring: &RingOwner, audit: &mut Audit) {
+/// Starts an attempt. It asks the feed server of each site that has no pending request.
+fn request_copy_proofs(
+    context: &mut Context,
+    ring: &mut RingOwner,
+    episode: &Episode,
+    audit: &mut Audit,
+) {
+    if audit.attempt_count == 0 {
+        audit.attempted_ms = context.clock_ms;
+    }
     audit.attempt_count += 1;
-    audit.due_ms = context.clock_ms + PROOF_TIMEOUT_MS + context.links.slack_ms;
+    audit.due_ms = context.clock_ms + PROGRESS_TIMEOUT_MS + context.links.slack_ms;
     for (&site, copies) in &audit.unproven {
-        if let Some(connection) = ring.get_feed_link(site) {
-            let id = context.allocate_id();
-            let query =
-                ProofQuery::Positions(copies.iter().map(|copy| copy.source.into()).collect());
-            audit.requests.insert((id, connection), site);
-            context
-                .links
-                .send(connection, Message::RequestProof { id, site, query });
+        if let Some(connection) = find_unasked_link(ring, site, audit.requests.get(&site)) {
+            let positions = copies.iter().map(|copy| copy.source.into()).collect();
+            let flow = (ProofPurpose::Audit, episode.key.rule, site);
+            let handle = (ring.proof_requests).request_proof(context, connection, flow, positions);
+            audit.requests.insert(site, handle);
         }
     }
 }
@@ -200,8 +209,16 @@ impl Decider {
             return self.read_copies(context, ring, episode, audit);
         }
         if !audit.unproven.is_empty() {
+            let overdue_times = audit.requests.values().map(|handle| {
+                (ring.proof_requests).find_overdue_ms(&context.links, handle, audit.attempted_ms)
+            });
+            audit.due_ms = overdue_times.fold(context.clock_ms, i64::max);
+            if audit.due_ms > context.clock_ms {
+                self.audits.running.insert(episode, audit);
+                return;
+            }
             if audit.attempt_count < MAX_ATTEMPTS {
-                request_copy_proofs(context, ring, &mut audit);
+                request_copy_proofs(context, ring, &episode, &mut audit);
                 self.audits.running.insert(episode, audit);
                 return;
             }
@@ -221,14 +238,17 @@ impl Decider {
         id: u64,
         proof: &Proof,
     ) {
-        let request = (id, connection);
+        let is_answered = |handle: &ProofHandle| (handle.id, handle.connection) == (id, connection);
         let Some((episode, mut audit)) = (self.audits.running)
-            .extract_if(.., |_, audit| audit.requests.contains_key(&request))
+            .extract_if(.., |_, audit| audit.requests.values().any(is_answered))
             .next()
         else {
             return;
         };
-        if let Some(site) = audit.requests.remove(&request)
+        let answered = (audit.requests)
+            .extract_if(.., |_, handle| is_answered(handle))
+            .next();
+        if let Some((site, _)) = answered
             && let Some(copies) = audit.unproven.get_mut(&site)
             && proof.chunks.len() <= copies.len()
         {

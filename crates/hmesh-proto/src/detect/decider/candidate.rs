@@ -19,8 +19,7 @@ use super::search::GapSearch;
 use super::waits::{WaitReason, WaitTimers};
 use crate::encoding::compute_hash;
 
-/// The most candidates of one rule that hold a witness or a search, of about 10 KB each. Their proofs
-/// share a link's live window with the facts of all rules.
+/// The most candidates of one rule that hold a witness or a search, of about 10 KB each.
 pub(super) const MAX_STARTED_CANDIDATES: usize = 256;
 
 /// Which evidence a decision uses.
@@ -112,6 +111,8 @@ pub(super) struct Attempts {
     pub refutations: Refutations,
     /// Why the candidate was deferred, until a search no longer meets that gap.
     pub deferral_cause: Option<GapCause>,
+    /// That attempt, if it has sent a request that may yet be answered.
+    pub overdue_proving: Option<Box<Proving>>,
     /// The events of which a node may have had a copy that no longer exists.
     pub presumed_copies: BTreeSet<EventId>,
 }
@@ -170,6 +171,13 @@ impl Candidate {
             .iter()
             .flat_map(|attempts| &attempts.refutations.witness_hashes))
         .any(|hash| *hash == compute_hash(witness))
+    }
+
+    fn list_request_ids(&self) -> Vec<u64> {
+        let overdue = (self.attempts.iter()).flat_map(|attempts| &attempts.overdue_proving);
+        let mut ids = self.state.list_request_ids();
+        ids.extend(overdue.flat_map(|proving| proving.iter_request_ids()));
+        ids
     }
 
     pub fn is_started(&self) -> bool {
@@ -249,7 +257,7 @@ impl Decider {
 
     pub(super) fn take_candidate(&mut self, key: &CandidateKey) -> Option<Candidate> {
         let (key, candidate) = self.candidates.remove_entry(key)?;
-        for id in candidate.state.list_request_ids() {
+        for id in candidate.list_request_ids() {
             self.requests.remove(&id);
         }
         self.masked.remove(&key);
@@ -291,7 +299,7 @@ impl Decider {
             }
             None => self.masked.insert(key.clone()),
         };
-        let request_ids = candidate.state.list_request_ids().into_iter();
+        let request_ids = candidate.list_request_ids().into_iter();
         (self.requests).extend(request_ids.map(|id| (id, key.clone())));
         self.candidates.insert(key, candidate);
     }

@@ -11,18 +11,15 @@ use hmesh_verdict::MAX_PROVEN_FACTS;
 use super::candidate::{Attempts, CandidateKey, Decider, State, Tier};
 use super::get_engine;
 use super::mask::build_mask;
+use super::waits::WaitReason;
 use crate::context::Context;
-use crate::detect::proof_server::HEAD_WAIT_MS;
 use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
-use crate::fleet::ring::RingOwner;
+use crate::fleet::ring::{ProofHandle, ProofPurpose, RingOwner};
 use crate::log::{Position, Proof};
-use crate::wire::{Message, ProofQuery};
+use crate::timing::PROGRESS_TIMEOUT_MS;
 
 const SAMPLE_NODES: usize = 4;
-/// About 30 s, after which other evidence may give a witness sooner.
-const MAX_REPEAT_COUNT: u8 = 10;
-pub(super) const PROOF_TIMEOUT_MS: i64 = HEAD_WAIT_MS + 500;
 
 /// Returns all `facts` if they are few; otherwise the oldest fact of a few nodes, whose
 /// heads are the likeliest to have arrived.
@@ -66,9 +63,11 @@ pub struct Proving {
     pub delays_seconds: BTreeMap<Position, Option<u32>>,
     unproven: BTreeSet<Fact>,
     /// The sites that have not answered, with the request sent to each.
-    requests: BTreeMap<SiteId, Option<(u64, ConnectionId)>>,
+    requests: BTreeMap<SiteId, Option<ProofHandle>>,
+    /// When this attempt began, or was last resumed.
+    started_ms: i64,
+    /// Before this time no request is overdue.
     deadline_ms: i64,
-    repeat_count: u8,
     revocations_hash: u64,
 }
 
@@ -91,8 +90,8 @@ impl Proving {
             turn_delay_ms: 0,
             surplus_search: None,
             delays_seconds: BTreeMap::new(),
-            deadline_ms: context.clock_ms + PROOF_TIMEOUT_MS,
-            repeat_count: 0,
+            started_ms: context.clock_ms,
+            deadline_ms: context.clock_ms + PROGRESS_TIMEOUT_MS,
             revocations_hash: compute_hash(&context.logs.trust.revocations),
         }
     }
@@ -120,7 +119,7 @@ impl Proving {
     }
 
     pub fn iter_request_ids(&self) -> impl Iterator<Item = u64> {
-        self.requests.values().flatten().map(|(id, _)| *id)
+        self.requests.values().flatten().map(|handle| handle.id)
     }
 
     /// Returns when the candidate must be looked at next.
@@ -132,38 +131,86 @@ impl Proving {
         }
     }
 
-    /// Whether the open requests are for facts that may still wait on their vessels. Hundreds of
-    /// candidates wait for those chunks at once, and finding each witness again would saturate the owner.
-    pub fn awaits_backlog(&self, ring: &RingOwner) -> bool {
-        self.has_open_requests()
-            && self.repeat_count < MAX_REPEAT_COUNT
-            && self.unproven.iter().all(|fact| {
-                let site = SiteId(fact.source.site);
-                self.requests.contains_key(&site)
-                    && ring.check_summaries(|owner| owner.has_preview(site))
-            })
+    /// Returns the site that was sent `request`, if that is unanswered.
+    fn find_asked_site(&self, request: (u64, ConnectionId)) -> Option<SiteId> {
+        self.requests.iter().find_map(|(site, handle)| {
+            let handle = handle.as_ref()?;
+            ((handle.id, handle.connection) == request).then_some(*site)
+        })
     }
 
-    /// Makes the next [`request_proofs`] repeat the open requests.
-    pub fn reset_requests(&mut self, clock_ms: i64) {
-        self.requests
-            .values_mut()
-            .for_each(|request| *request = None);
-        self.deadline_ms = clock_ms + PROOF_TIMEOUT_MS;
-        self.repeat_count += 1;
+    fn iter_overdue_times(
+        &self,
+        context: &Context,
+        ring: &RingOwner,
+    ) -> impl Iterator<Item = (SiteId, i64)> {
+        self.requests.iter().map(|(site, handle)| {
+            let overdue_ms = match handle {
+                Some(handle) => {
+                    (ring.proof_requests).find_overdue_ms(&context.links, handle, self.started_ms)
+                }
+                None => self.started_ms + PROGRESS_TIMEOUT_MS,
+            };
+            (*site, overdue_ms)
+        })
     }
 
-    /// Excludes what could not be proven from the candidate's next witness.
-    pub(super) fn record_failure(self, attempts: &mut Attempts) {
+    /// Follows the progress of the holders. Returns whether proofs are awaited, and none is overdue.
+    pub fn extend_deadline(&mut self, context: &Context, ring: &RingOwner) -> bool {
+        let overdue_times = self.iter_overdue_times(context, ring);
+        self.deadline_ms = (overdue_times.map(|(_, ms)| ms).min()).unwrap_or(context.clock_ms);
+        self.deadline_ms > context.clock_ms
+    }
+
+    /// Excludes what could not be proven from the candidate's next witness. If that is the same, it
+    /// continues with the requests that have been sent.
+    pub(super) fn record_failure(
+        self,
+        context: &Context,
+        ring: &RingOwner,
+        attempts: &mut Attempts,
+    ) {
         // An entry may be surplus only because of one that is now unproven.
         attempts.surplus = Default::default();
-        attempts.attempted_ms = self.deadline_ms - PROOF_TIMEOUT_MS;
-        let sources = self.unproven.into_iter().map(|fact| fact.source);
-        attempts
-            .unproven_sources
-            .extend(sources.filter(|source| !self.requests.contains_key(&SiteId(source.site))));
-        attempts.unproven_sites.extend(self.requests.into_keys());
+        attempts.attempted_ms = self.started_ms;
+        let sources = self.unproven.iter().map(|fact| fact.source);
+        let refused = Vec::from_iter(
+            sources.filter(|source| !self.requests.contains_key(&SiteId(source.site))),
+        );
+        let overdue_times = self.iter_overdue_times(context, ring);
+        (attempts.unproven_sites).extend(
+            overdue_times.filter_map(|(site, ms)| (ms <= context.clock_ms).then_some(site)),
+        );
+        let mut handles = self.requests.values().flatten();
+        if refused.is_empty() && handles.any(|handle| ring.proof_requests.is_sent(handle)) {
+            attempts.overdue_proving = Some(Box::new(self));
+        }
+        attempts.unproven_sources.extend(refused);
     }
+
+    /// Takes over the requests and the proofs of an overdue attempt with the same witness.
+    pub(super) fn resume_attempt(&mut self, attempts: &mut Attempts) {
+        if let Some(former) = attempts.overdue_proving.take()
+            && (&former.witness, &former.rule) == (&self.witness, &self.rule)
+            && former.revocations_hash == self.revocations_hash
+        {
+            (self.proof, self.delays_seconds) = (former.proof, former.delays_seconds);
+            (self.unproven, self.requests) = (former.unproven, former.requests);
+        }
+    }
+}
+
+/// Returns the link to the feed server of `site`, unless `handle` is a pending request on it.
+pub(super) fn find_unasked_link(
+    ring: &RingOwner,
+    site: SiteId,
+    handle: Option<&ProofHandle>,
+) -> Option<ConnectionId> {
+    ring.get_feed_link(site).filter(|connection| {
+        handle.is_none_or(|handle| {
+            handle.connection != *connection || !ring.proof_requests.is_pending(handle)
+        })
+    })
 }
 
 /// Proves from local logs, or asks each site's current feed server if it has not been asked.
@@ -174,25 +221,20 @@ pub(super) fn request_proofs(
     tier: Tier,
     proving: &mut Proving,
 ) {
-    for (site, request) in proving.requests.clone() {
-        let sources = proving
-            .unproven
-            .iter()
-            .map(|fact| fact.source)
-            .filter(|source| source.site == site.0);
-        let positions: Vec<Position> = sources.map(Position::from).collect();
+    for site in Vec::from_iter(proving.requests.keys().copied()) {
+        let positions = (proving.unproven.iter())
+            .filter(|fact| fact.source.site == site.0)
+            .map(|fact| Position::from(fact.source));
         if tier == Tier::Site {
-            let proof = context.logs.build_proof(positions);
+            let proof = context.logs.build_proof(Vec::from_iter(positions));
             apply_proof(context, replicas, ring, tier, proving, site, proof);
-        } else if let Some(connection) = ring.get_feed_link(site)
-            && request.is_none_or(|(_, asked)| asked != connection)
+        } else if let Some(connection) =
+            find_unasked_link(ring, site, proving.requests[&site].as_ref())
         {
-            let query = ProofQuery::Positions(positions);
-            let id = context.allocate_id();
-            proving.requests.insert(site, Some((id, connection)));
-            context
-                .links
-                .send(connection, Message::RequestProof { id, site, query });
+            let flow = (ProofPurpose::Witness, proving.rule.id(), site);
+            let handle =
+                (ring.proof_requests).request_proof(context, connection, flow, positions.collect());
+            proving.requests.insert(site, Some(handle));
         }
     }
 }
@@ -256,9 +298,8 @@ impl Decider {
         replicas: &mut Replicas,
         ring: &mut RingOwner,
     ) {
-        let is_stale = |(site, request): (&SiteId, &Option<(u64, ConnectionId)>)| {
-            ring.get_feed_link(*site)
-                .is_some_and(|connection| request.is_none_or(|(_, asked)| asked != connection))
+        let is_stale = |(site, handle): (&SiteId, &Option<ProofHandle>)| {
+            find_unasked_link(ring, *site, handle.as_ref()).is_some()
         };
         for key in self.find_proving(|proving| proving.requests.iter().any(is_stale)) {
             self.update_proving(key, context.clock_ms, |proving| {
@@ -267,6 +308,7 @@ impl Decider {
         }
     }
 
+    /// Applies `update` to the present or the overdue attempt of a candidate, and schedules its next step.
     fn update_proving(
         &mut self,
         key: CandidateKey,
@@ -280,8 +322,35 @@ impl Decider {
         if let State::Proving(proving) = &mut state {
             update(proving);
             due_ms = Some(proving.get_due_ms(clock_ms));
+        } else if let Some(attempts) = &mut candidate.attempts
+            && let Some(proving) = &mut attempts.overdue_proving
+        {
+            update(proving);
+            (attempts.unproven_sites).retain(|site| proving.requests.contains_key(site));
+            // It goes before the queue of its rule, so that few candidates hold such proofs.
+            if matches!(
+                state,
+                State::Queued | State::Waiting(WaitReason::ProofRetry)
+            ) {
+                (state, due_ms) = (State::Queued, Some(candidate.created_ms));
+            }
         }
         self.put_candidate(key, candidate, (state, due_ms));
+    }
+
+    /// Returns the candidate that has sent `request`, its attempt, and the site that was asked.
+    fn find_requester(
+        &mut self,
+        request: (u64, ConnectionId),
+    ) -> Option<(&CandidateKey, &mut Proving, SiteId)> {
+        let key = self.requests.get(&request.0)?;
+        let candidate = self.candidates.get_mut(key)?;
+        let proving = match &mut candidate.state {
+            State::Proving(proving) => proving,
+            _ => candidate.attempts.as_mut()?.overdue_proving.as_mut()?,
+        };
+        let site = proving.find_asked_site(request)?;
+        Some((key, proving, site))
     }
 
     pub fn handle_proof_delays(
@@ -289,11 +358,9 @@ impl Decider {
         request: (u64, ConnectionId),
         mut delays_seconds: Vec<(Position, Option<u32>)>,
     ) {
-        let candidate =
-            (self.requests.get(&request.0)).and_then(|key| self.candidates.get_mut(key));
-        if let Some(State::Proving(proving)) = candidate.map(|candidate| &mut candidate.state) {
+        if let Some((_, proving, site)) = self.find_requester(request) {
             delays_seconds.retain(|(position, _)| {
-                proving.requests.get(&position.log.site) == Some(&Some(request))
+                position.log.site == site
                     && (proving.unproven.iter()).any(|fact| fact.source == (*position).into())
             });
             proving.delays_seconds.extend(delays_seconds);
@@ -309,20 +376,11 @@ impl Decider {
         id: u64,
         proof: Proof,
     ) {
-        let find_site = |proving: &Proving| {
-            proving
-                .requests
-                .iter()
-                .find(|(_, request)| **request == Some((id, connection)))
-                .map(|(site, _)| *site)
-        };
-        if let Some(key) = self.requests.get(&id).cloned().filter(|key| {
-            matches!(&self.candidates[key].state, State::Proving(proving) if find_site(proving).is_some())
-        }) {
+        (ring.proof_requests).handle_answer(&mut context.links, (id, connection), &proof);
+        if let Some((key, _, site)) = self.find_requester((id, connection)) {
+            let key = key.clone();
             self.update_proving(key, context.clock_ms, |proving| {
-                if let Some(site) = find_site(proving) {
-                    apply_proof(context, replicas, ring, Tier::Ring, proving, site, proof);
-                }
+                apply_proof(context, replicas, ring, Tier::Ring, proving, site, proof)
             });
         } else if !(self.pack_requests).handle_proof(context, connection, id, &proof) {
             self.handle_audit_proof(context, connection, id, &proof);

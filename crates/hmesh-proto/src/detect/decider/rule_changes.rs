@@ -15,18 +15,17 @@ use hmesh_verdict::MAX_PROVEN_FACTS;
 
 use super::candidate::{CandidateKey, Decider, Tier};
 use super::get_engine;
-use super::prover::PROOF_TIMEOUT_MS;
 use super::waits::compute_rank_wait_ms;
 use crate::context::{Context, Signal};
 use crate::detect::replicas::Replicas;
-use crate::fleet::ring::RingOwner;
+use crate::fleet::ring::{ProofHandle, ProofPurpose, RingOwner};
 use crate::log::{Position, Proof, decode_observation};
-use crate::wire::{Message, ProofQuery};
+use crate::timing::PROGRESS_TIMEOUT_MS;
 
 /// The interval at which a candidate looks whether its requests are answered.
 pub(super) const PACK_POLL_MS: i64 = 100;
 pub(super) const MAX_READ_FACTS: usize = 1 << 16;
-/// The answers share a link's live window with the facts of all rules.
+/// Further candidates wait before they read their facts.
 const MAX_OPEN_REQUESTS: usize = 128;
 /// An episode is ruled out without a site's answer only after this many requests to it.
 const MAX_ATTEMPT_COUNT: usize = 10;
@@ -36,9 +35,9 @@ type PackDates = BTreeMap<Source, i64>;
 
 struct Request {
     candidate: CandidateKey,
-    connection: ConnectionId,
+    handle: ProofHandle,
     sources: BTreeSet<Source>,
-    deadline_ms: i64,
+    created_ms: i64,
 }
 
 #[derive(Default)]
@@ -130,7 +129,7 @@ impl PackRequests {
         candidate @ (tier, episode): &CandidateKey,
         time_ms: i64,
     ) -> Poll<Timing> {
-        self.expire_requests(context.clock_ms);
+        self.expire_requests(context, ring);
         let (rules, key) = (context.rules.clone(), &episode.key);
         let Some((versions, times)) = (rules.get_versions(key.rule))
             .and_then(|versions| Some((versions, versions.get_evidence_times(key, time_ms)?)))
@@ -236,7 +235,7 @@ impl PackRequests {
     fn send_requests(
         &mut self,
         context: &mut Context,
-        ring: &RingOwner,
+        ring: &mut RingOwner,
         candidate: &CandidateKey,
         sources: BTreeSet<Source>,
     ) -> bool {
@@ -246,39 +245,45 @@ impl PackRequests {
             let Some(connection) = ring.get_feed_link(site) else {
                 continue;
             };
-            let id = context.allocate_id();
-            let query =
-                ProofQuery::Positions(sources.iter().copied().map(Position::from).collect());
-            (context.links).send(connection, Message::RequestProof { id, site, query });
+            let positions = sources.iter().copied().map(Position::from).collect();
+            let flow = (ProofPurpose::PackDates, candidate.1.key.rule, site);
+            let handle = (ring.proof_requests).request_proof(context, connection, flow, positions);
             answers.requested.extend(sources);
             answers.open_request_count += 1;
             let request = Request {
                 candidate: candidate.clone(),
-                connection,
+                handle,
                 sources: sources.iter().copied().collect(),
-                deadline_ms: context.clock_ms + PROOF_TIMEOUT_MS,
+                created_ms: context.clock_ms,
             };
-            self.requests.insert(id, request);
+            self.requests.insert(request.handle.id, request);
         }
         answers.open_request_count > 0
     }
 
-    /// Ends the requests that have timed out, and drops the answers of candidates that have gone.
-    fn expire_requests(&mut self, clock_ms: i64) {
-        while let Some(entry) = self.requests.first_entry()
-            && entry.get().deadline_ms <= clock_ms
-        {
-            let request = entry.remove();
+    /// Ends the overdue requests, and drops the answers of candidates that have gone.
+    fn expire_requests(&mut self, context: &Context, ring: &RingOwner) {
+        let clock_ms = context.clock_ms;
+        let is_overdue = |_: &u64, request: &mut Request| {
+            let Request {
+                handle, created_ms, ..
+            } = request;
+            *created_ms + PROGRESS_TIMEOUT_MS <= clock_ms
+                && (ring.proof_requests).find_overdue_ms(&context.links, handle, *created_ms)
+                    <= clock_ms
+        };
+        for (_, request) in self.requests.extract_if(.., is_overdue) {
             if let Some(answers) = self.answers.get_mut(&request.candidate) {
                 answers.requested = &answers.requested - &request.sources;
                 answers.open_request_count -= 1;
                 answers.timeout_count += 1;
             }
         }
-        if clock_ms - self.pruned_ms >= PROOF_TIMEOUT_MS {
+        if clock_ms - self.pruned_ms >= PROGRESS_TIMEOUT_MS {
             self.pruned_ms = clock_ms;
-            let is_recent =
-                |polled_ms: i64| clock_ms - polled_ms < MAX_ATTEMPT_COUNT as i64 * PROOF_TIMEOUT_MS;
+            let is_recent = |polled_ms: i64| {
+                clock_ms - polled_ms < MAX_ATTEMPT_COUNT as i64 * PROGRESS_TIMEOUT_MS
+            };
             (self.answers).retain(|_, answers| {
                 answers.open_request_count > 0 || is_recent(answers.polled_ms)
             });
@@ -294,7 +299,7 @@ impl PackRequests {
         id: u64,
         proof: &Proof,
     ) -> bool {
-        let is_sender = |_: &u64, request: &mut Request| request.connection == connection;
+        let is_sender = |_: &u64, request: &mut Request| request.handle.connection == connection;
         let Some((_, request)) = self.requests.extract_if(id..=id, is_sender).next() else {
             return false;
         };

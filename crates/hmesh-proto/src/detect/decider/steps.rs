@@ -94,6 +94,7 @@ fn schedule_masked(parts: &Parts<'_>, candidate: &mut Candidate) -> Next {
     }
     // A site without a feed is tried again when the feed returns.
     if sources.is_empty() && (sites.iter()).all(|site| ring.get_feed_link(*site).is_none()) {
+        attempts.overdue_proving = None;
         return Some((State::Masked, None));
     }
     let due_ms = clock_ms.max(attempts.attempted_ms + UNPROVEN_RETRY_MS);
@@ -389,6 +390,9 @@ impl Decider {
             // Ring owners all fetch their proofs at once, and wait by rank afterwards.
             Tier::Ring => {
                 proving.turn_delay_ms = remaining_ms;
+                if let Some(attempts) = &mut candidate.attempts {
+                    proving.resume_attempt(attempts);
+                }
                 continue_proving(parts, *tier, proving)
             }
         }
@@ -421,10 +425,12 @@ impl Decider {
                 false => Self::request_copies(parts.context, *tier, proving),
             };
         }
-        if proving.awaits_backlog(parts.ring) {
-            proving.reset_requests(clock_ms);
-        } else if *tier == Tier::Ring || !proving.has_open_requests() {
-            proving.record_failure(candidate.get_attempts());
+        let may_continue = match tier {
+            Tier::Site => proving.has_open_requests(),
+            Tier::Ring => proving.extend_deadline(parts.context, parts.ring),
+        };
+        if !may_continue {
+            proving.record_failure(parts.context, parts.ring, candidate.get_attempts());
             return schedule_state(State::Queued, clock_ms);
         }
         continue_proving(parts, *tier, proving)

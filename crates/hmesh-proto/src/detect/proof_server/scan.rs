@@ -9,7 +9,6 @@ use hmesh_api::ConnectionId;
 use hmesh_correlate::{Key, Rule, Source};
 use hmesh_identity::SiteId;
 
-use super::send_page;
 use crate::context::Context;
 use crate::log::Coverage;
 
@@ -76,7 +75,7 @@ impl Scan {
         }
     }
 
-    fn answer_request(&self, context: &mut Context, request: PageRequest) {
+    fn select_page(&self, request: &PageRequest) -> Vec<Source> {
         let last_ms = request.times_ms.end.saturating_sub(1);
         let end = request.end_source.map(|source| (last_ms, source));
         let page = (self.found.iter().rev())
@@ -84,8 +83,7 @@ impl Scan {
                 request.times_ms.contains(&found.0) && end.is_none_or(|end| **found < end)
             })
             .take(request.limit);
-        let sources = Vec::from_iter(page.map(|(_, source)| *source));
-        send_page(context, request.connection, request.id, &sources);
+        page.map(|(_, source)| *source).collect()
     }
 }
 
@@ -94,6 +92,21 @@ impl Scan {
 pub struct Scans(VecDeque<Scan>);
 
 impl Scans {
+    pub fn has_request(&self) -> bool {
+        self.0.iter().any(|scan| scan.request.is_some())
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.0.iter().filter(|scan| scan.request.is_some()).count() < MAX_SCANS
+    }
+
+    pub fn remove_requests(&mut self, connection: ConnectionId) {
+        for scan in &mut self.0 {
+            (scan.request).take_if(|request| request.connection == connection);
+        }
+    }
+
+    /// The caller must check [`Self::has_room`].
     pub fn add_request(
         &mut self,
         context: &mut Context,
@@ -107,11 +120,10 @@ impl Scans {
                 && scan.request.is_none()
         });
         let scan = index.and_then(|index| self.0.remove(index));
-        if self.0.len() >= MAX_SCANS {
-            match self.0.iter().position(|scan| scan.request.is_none()) {
-                Some(index) => self.0.remove(index),
-                None => return context.count_drop("proof_request_over_limit"),
-            };
+        if self.0.len() >= MAX_SCANS
+            && let Some(index) = self.0.iter().position(|scan| scan.request.is_none())
+        {
+            self.0.remove(index);
         }
         let mut scan = scan.unwrap_or_else(|| Scan {
             site,
@@ -128,15 +140,12 @@ impl Scans {
         self.0.push_back(scan);
     }
 
-    /// Advances the scan of the oldest request. Returns whether there was one.
-    pub fn run_slice(&mut self, context: &mut Context) -> bool {
-        let Some(scan) = self.0.iter_mut().find(|scan| scan.request.is_some()) else {
-            return false;
-        };
+    /// Advances the scan of the oldest request. Returns that request and its page if the scan has ended.
+    pub fn run_slice(&mut self, context: &mut Context) -> Option<(PageRequest, Vec<Source>)> {
+        let scan = self.0.iter_mut().find(|scan| scan.request.is_some())?;
         scan.read_chunks(context);
-        if let Some(request) = scan.request.take_if(|_| scan.unread.is_empty()) {
-            scan.answer_request(context, request);
-        }
-        true
+        let request = scan.request.take_if(|_| scan.unread.is_empty())?;
+        let sources = scan.select_page(&request);
+        Some((request, sources))
     }
 }

@@ -8,6 +8,8 @@
 mod holder_choice;
 mod notifier;
 mod owner;
+mod proof_requests;
 
 pub use self::notifier::Notifier;
 pub use self::owner::RingOwner;
+pub use self::proof_requests::{ProofHandle, ProofPurpose};

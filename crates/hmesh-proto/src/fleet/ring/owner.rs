@@ -7,6 +7,7 @@ use hmesh_correlate::{Engine, Key, PARTITION_COUNT};
 use hmesh_identity::SiteId;
 
 use super::holder_choice::HolderChoice;
+use super::proof_requests::ProofRequests;
 use crate::context::Context;
 use crate::encoding::compute_hash;
 use crate::fleet::summaries::SummaryOwner;
@@ -96,6 +97,7 @@ impl Owner {
 pub struct RingOwner {
     /// Set on a delegate, and while a former one hands off.
     owner: Option<Owner>,
+    pub proof_requests: ProofRequests,
 }
 
 fn compute_ranks(context: &Context) -> BTreeMap<u16, usize> {
@@ -142,6 +144,7 @@ impl RingOwner {
     }
 
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
+        self.proof_requests.remove_link_state(connection);
         let Some(owner) = &mut self.owner else { return };
         owner.summaries.remove_link_state(connection);
         for holder in owner.holders.values_mut() {
@@ -193,6 +196,7 @@ impl RingOwner {
     }
 
     pub fn reconcile_owner(&mut self, context: &mut Context) {
+        self.proof_requests.reconcile_requests(context);
         if self.owner.is_none() && is_delegate(context) {
             self.owner = Some(Owner::new(context));
         }

@@ -564,11 +564,6 @@ impl SummaryOwner {
                 .is_none_or(|progress| progress.end == Some(PageEnd::Complete))
     }
 
-    /// Whether the holder of `site` relays a preview, and so sends facts that it does not hold yet.
-    pub fn has_preview(&self, site: SiteId) -> bool {
-        (self.feeds.get(&site)).is_some_and(|feed| self.table.has_preview(feed.table_id))
-    }
-
     /// Returns the time since which the holder of `site` has been degraded.
     pub fn get_degraded_ms(&self, site: SiteId) -> Option<i64> {
         self.feeds.get(&site)?.degraded_ms

@@ -102,7 +102,7 @@ fn a_proof_waits_for_a_deferred_head_until_its_timeout() {
             1,
             query,
         );
-        server.answer_proof_requests(&mut context, &replicas);
+        server.answer_proof_requests(&mut context, &mut replicas, &Default::default());
         assert_eq!(take_messages(&mut context, owner), []);
         if has_head_arrived {
             piece.head = head;
@@ -110,8 +110,10 @@ fn a_proof_waits_for_a_deferred_head_until_its_timeout() {
         } else {
             advance_time(&mut context, HEAD_WAIT_MS);
         }
-        server.answer_proof_requests(&mut context, &replicas);
-        let [.., Message::Proof { proof, .. }] = &take_messages(&mut context, owner)[..] else {
+        server.answer_proof_requests(&mut context, &mut replicas, &Default::default());
+        let mut messages = take_messages(&mut context, owner);
+        messages.retain(|message| *message != Message::ProofProgress);
+        let [.., Message::Proof { proof, .. }] = &messages[..] else {
             panic!("expected one proof")
         };
         assert_eq!(proof.iter_event_times().count(), expected_entry_count);
@@ -142,7 +144,7 @@ fn a_head_is_requested_once_from_each_upstream() {
         let uplink = accept_link(&mut context, &issue_node(name, "vessel"));
         replicas.record_change(&context, &change, Some(uplink), Priority::Live);
         for _ in 0..2 {
-            server.answer_proof_requests(&mut context, &replicas);
+            server.answer_proof_requests(&mut context, &mut replicas, &Default::default());
         }
         assert!(matches!(
             take_messages(&mut context, uplink)[..],

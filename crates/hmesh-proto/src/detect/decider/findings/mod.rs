@@ -313,7 +313,7 @@ impl Decider {
             &mut proving,
         );
         if !proving.is_finished() {
-            proving.record_failure(candidate.common.get_attempts());
+            proving.record_failure(parts.context, parts.ring, candidate.common.get_attempts());
             return Err(Stop::WaitUntil(clock_ms));
         }
         Ok(proving)
