@@ -24,3 +24,36 @@ Two first attempts at the holder failed in existing tests, whose filters drop me
 - It limited its proofs in flight to 256 KiB, even if the link's window had room. They now get that window, and 128 KiB whatever else fills it.
 
 The next holder is not asked after 3 s. It may lack the facts that this one has sent, and the other owners of the key already use other holders.
+
+## Watches
+
+A queue still admits 256 watches until each has a first page from any site, or for 2 s. That timer no longer creates traffic, because a started watch only joins each site's window.
+Waiting for every site instead would let one slow site stop the rule for all others.
+
+| option for the windows of a nested rule | result |
+| --- | --- |
+| the holder omits the times that other watches of the key have had | not built. The watches must then load one after another, at a round trip each, and still fill the table |
+| **consecutive windows share a watch** | built. The wire is unchanged |
+
+## Standbys
+
+| option | result |
+| --- | --- |
+| infer progress from the verdicts that arrive, as 0.3.3 did from 16 a second | removed. In the dense fleet two owners share under one verdict a second, and the verdicts of other owners hid a dead one for 30 s |
+| stretch the wait by the standby's own queue, as 0.3.3 did in a site | removed. A dead decider cost up to 5 s, and a slower first decider was still repeated |
+| the first decider lists the episodes that it works on | not built. The reports would grow with the storm |
+| **it reports the rules of which it has a queue** | built |
+
+A limit of 30 s from an episode's appearance would release every standby in a storm that lasts longer. So the 30 s start again whenever an episode is decided that is no younger.
+A report cannot be verified, so a standby with fewer than 8 episodes of the rule waits only for its own slack.
+
+## Links that failed in the simulated storm
+
+On thin links, connections failed about 40 times, and each failure repeated the open requests and the watches.
+
+The first guess was wrong: any sent message replaced a heartbeat, even if it then waited in a queue. A shore link with over 4 KiB in flight now sends heartbeats regardless, which is right but did not change the count.
+
+The log showed failures at intervals of 10 s, the timeout of a blocked live stream. The simulator gave each connection one message in its turn, however small, so a few hundred requests
+on the control stream kept the live stream waiting that long. On thin shore links, small messages now share a turn, as they share a packet in QUIC.
+
+On saturated processors, links still fail about 240 times. That is not traced. A link's heartbeats probably wait behind the other inputs of the node that times it.

@@ -55,7 +55,7 @@ Data expires after 15 minutes, so the segments should have been level from about
 | tombstones of alerts, and rows of deleted findings | `dbstat` | by design, up to a share of the store's budget |
 | the search index, at 5 kB for each live incident | `dbstat` | a wrong guess. In a model of 120,000 insertions with 500 live rows, its peaks stay at 1.1 MB |
 
-A node expires no verdict in a pass that finds over 1,024 without a receipt. A sustained storm of about 17 verdicts a second therefore postpones their expiry until it ends. That is unchanged.
+A node expired no verdict in a pass that found over 1,024 without a receipt, so a sustained storm postponed their expiry until it ended. That is [fixed](../bugs/storage/V108-storm-stops-expiry-of-verdicts.md).
 
 ## Fourteen days in 28 minutes
 

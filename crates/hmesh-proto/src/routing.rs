@@ -265,3 +265,16 @@ pub fn find_owners(
             )
         })
 }
+
+/// Returns the queue that the first owner of `key` has reported for its rule.
+pub fn find_first_owner_queue(
+    context: &Context,
+    key: &hmesh_correlate::Key,
+) -> Option<crate::context::QueueId> {
+    let mut queues = context.busy_deciders.iter_queues(key.rule);
+    queues.find_map(|(queue, site, partitions)| {
+        let partition = key.get_partition();
+        (partitions.contains(partition) && find_owners(context, partition).next()?.0 == site)
+            .then_some(queue)
+    })
+}

@@ -4,6 +4,7 @@
 //! a higher part they queue a [`Signal`], which `Mesh` routes after the current step.
 
 mod append;
+mod busy_deciders;
 mod clock;
 mod counters;
 mod durability;
@@ -24,6 +25,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::append::get_retention_time;
+use self::busy_deciders::BusyDeciders;
+pub use self::busy_deciders::QueueId;
 use self::clock::Clock;
 use self::counters::Counters;
 use self::durability::Durability;
@@ -111,6 +114,7 @@ pub struct Context {
     pub membership: Membership,
     pub directory: Directory,
     pub lag: Lag,
+    pub busy_deciders: BusyDeciders,
     /// The ends of the logs that this node writes.
     log_ends: BTreeMap<(SiteId, Stream), Position>,
 }
@@ -159,6 +163,7 @@ impl Context {
             links: Links::default(),
             directory: Directory::default(),
             lag: Lag::default(),
+            busy_deciders: BusyDeciders::default(),
             log_ends: BTreeMap::new(),
         }
     }

@@ -1,6 +1,7 @@
 //! Between sites: spreading the directory, finding the live shore sites, and mirroring their logs.
 
 pub mod congestion;
+pub mod decider_progress;
 pub mod directory;
 mod exchange;
 mod liveness;

@@ -847,6 +847,16 @@ impl<'a> Generator<'a> {
                 query: self.generate_proof_query(),
             },
             15 if self.choose_value(&[true, false, false, false]) => Message::ProofProgress,
+            15 if self.choose_value(&[true, false, false]) => {
+                Message::DeciderProgress(Box::new(crate::wire::DeciderProgress {
+                    node: self.generate_node(),
+                    sequence: self.generate_value(),
+                    partitions: (0..hmesh_correlate::PARTITION_COUNT).collect(),
+                    queues: self.generate_list(|this| {
+                        (this.generate_key().rule, crate::wire::DeciderLoad::Queue)
+                    }),
+                }))
+            }
             15 => Message::Proof {
                 id,
                 priority,

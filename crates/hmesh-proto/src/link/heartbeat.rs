@@ -15,6 +15,9 @@ const UNUSED_TIMEOUT_MS: i64 = 4000;
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
 /// The same over a satellite: a third of a gateway's smallest window.
 const SATELLITE_ACKNOWLEDGEMENT_BYTES: u64 = 4 << 10;
+/// With more in flight, a thin shore link may complete no message within the peer's timeout. So the
+/// messages that it queues replace no heartbeat.
+const QUEUED_BYTES: u64 = 4 << 10;
 /// A silent satellite link stays open this long, because replacing all of a vessel's connections
 /// after a short cut takes about 15 s of the spare capacity of a 64 kbit/s link.
 const STALL_TIMEOUT_MS: i64 = 12_000;
@@ -167,8 +170,17 @@ impl Links {
                 profile.standby_ms.0
             };
             let is_acknowledgement_due = self.clock_ms - link.heartbeat_ms >= repeat_ms;
+            let is_queueing = link.kind == LinkKind::Shore
+                && [Priority::Live, Priority::Backlog]
+                    .iter()
+                    .any(|priority| link.count_bytes_in_flight(*priority) > QUEUED_BYTES);
+            let sent_ms = if is_queueing {
+                link.heartbeat_ms
+            } else {
+                link.sent_ms
+            };
             link.peer.is_some()
-                && (self.clock_ms - link.sent_ms >= interval_ms || is_acknowledgement_due)
+                && (self.clock_ms - sent_ms >= interval_ms || is_acknowledgement_due)
         };
         let due: Vec<_> = self
             .links
@@ -233,6 +245,24 @@ impl Links {
 mod tests {
     use super::*;
     use crate::harness::Fleet;
+
+    #[test]
+    fn messages_that_may_wait_in_a_shore_link_s_queue_replace_no_heartbeat() {
+        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
+        let links = &mut fleet.get_mesh(0).context.links;
+        let connection = links.find_links(|link, _| link.kind == LinkKind::Shore)[0];
+        for (byte_count, is_expected) in [(10, false), (20_000, true)] {
+            links.send_heartbeat(connection);
+            links.clock_ms += 300;
+            links.send(
+                connection,
+                Message::Pieces(Priority::Live, vec![0; byte_count].into()),
+            );
+            links.send_heartbeats(|_| true);
+            let heartbeat_ms = links.get(connection).unwrap().heartbeat_ms;
+            assert_eq!(heartbeat_ms == links.clock_ms, is_expected);
+        }
+    }
 
     #[test]
     fn a_mirror_acknowledges_promptly_although_it_sends_other_messages() {

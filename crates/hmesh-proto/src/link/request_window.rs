@@ -78,6 +78,10 @@ impl<K: Copy + Ord> RequestWindow<K> {
         self.flows.get(self.flow_keys.get(&id)?)
     }
 
+    pub fn is_queued(&self, id: u64) -> bool {
+        (self.find_flow(id)).is_some_and(|flow| flow.queued.contains(&id))
+    }
+
     /// Returns when the request `id` was sent, if it is open.
     pub fn get_sent_ms(&self, id: u64) -> Option<i64> {
         Some(self.find_flow(id)?.open.get(&id)?.0)

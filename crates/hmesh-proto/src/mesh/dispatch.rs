@@ -4,6 +4,7 @@ use hmesh_api::{ConnectionId, Lookup, Now, RequestId};
 use hmesh_identity::Role;
 
 use super::Mesh;
+use crate::fleet::decider_progress::handle_progress;
 use crate::fleet::directory::is_shore_node;
 use crate::fleet::site_status::handle_site_status;
 use crate::fleet::summaries::Delivery;
@@ -284,6 +285,12 @@ impl Mesh {
                 connection,
                 id,
                 proof,
+            ),
+            Message::DeciderProgress(progress) if peer.role == Role::Node => handle_progress(
+                &mut self.context,
+                (&self.replicator, &self.feed_server, &self.ring),
+                connection,
+                progress,
             ),
             Message::ProofDelays { id, delays_seconds } => {
                 (self.decider).handle_proof_delays((id, connection), delays_seconds)

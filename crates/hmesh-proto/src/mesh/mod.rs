@@ -32,6 +32,7 @@ use crate::detect::proof_server::ProofServer;
 use crate::detect::replicas::Replicas;
 use crate::detect::reporter::{Reporter, get_revocation_marker, reports_site};
 use crate::fleet::congestion::Congestion;
+use crate::fleet::decider_progress::broadcast_progress;
 use crate::fleet::directory::is_vessel_node;
 use crate::fleet::preview::{PreviewRelay, PreviewSender, prepare_summaries};
 use crate::fleet::ring::{Notifier, RingOwner};
@@ -320,6 +321,7 @@ impl Mesh {
             (self.has_unfinished_work || self.has_new_input).then_some(self.context.clock_ms),
             self.bulk.poll_timeout(),
             self.ring.poll_timeout(),
+            (self.context.busy_deciders).poll_timeout(self.context.links.slack_ms),
             self.backpressure.poll_timeout(),
             self.context.links.get_next_flush_ms(),
             self.context.membership.poll_timeout(),
@@ -410,7 +412,12 @@ impl Mesh {
             self.reconcile_roles();
             self.run_periodic_tasks();
         }
+        (self.decider).release_held_episodes(&mut self.context, &mut self.ring);
         if self.context.membership.is_ready() {
+            if let Some(progress) = self.decider.poll_progress(&mut self.context, &self.ring) {
+                let parts = (&self.replicator, &self.feed_server);
+                broadcast_progress(&mut self.context, parts, None, progress.into());
+            }
             self.decider.run_due_decisions(
                 &mut self.context,
                 &mut self.replicas,
@@ -540,9 +547,13 @@ impl Mesh {
             );
             self.ring.reconcile_owner(&mut self.context);
             if let Some(summaries) = self.ring.get_summaries() {
-                summaries.suspend_watches(&mut self.context, |episode| {
-                    self.decider.needs_watch(episode) || self.copy_finder.needs_watch(episode)
-                });
+                summaries.suspend_watches(
+                    &mut self.context,
+                    |episode| self.decider.needs_watch(episode),
+                    |episode| {
+                        self.decider.has_audit(episode) || self.copy_finder.needs_watch(episode)
+                    },
+                );
             }
             (self.notifier).reconcile_notices(&mut self.context, &self.replicas, &self.ring);
             self.decider

@@ -71,6 +71,20 @@ fn forged_copies_hide_no_episode_if_their_server_answers_no_proof_request() {
 }
 
 #[test]
+fn forged_copies_hide_no_episode_whose_watch_is_suspended_during_the_audit() {
+    let (mut fleet, key) = start_fleet();
+    for owner in [1, 2] {
+        fleet.hosts[owner].config.summary_memory_mib = 0.0;
+        fleet.restart_host(owner);
+    }
+    fleet.run_for(REPAIR_MS);
+    feed_forged_copies(&mut fleet, &key, NodeId(1), 0..3);
+    submit_episode(&mut fleet, &key);
+    fleet.expect_alert(&key, AUDIT_MS);
+    assert!(fleet.get_mesh(1).context.counters.suspended_watches > 0);
+}
+
+#[test]
 fn a_forged_flood_entry_hides_no_episode() {
     let (mut fleet, key) = start_fleet();
     let host = Value::new(&hmesh_event::canonicalize_value("host.name", "crane"));

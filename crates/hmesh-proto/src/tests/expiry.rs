@@ -202,6 +202,34 @@ fn a_verdict_that_a_console_has_not_committed_does_not_expire() {
 }
 
 #[test]
+fn a_delivered_verdict_expires_although_a_storm_s_verdicts_lack_a_receipt() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.run_for(5 * REPAIR_MS);
+    restart_fleet_after(&mut fleet, 20 * DAY_MS);
+    corroborate_clocks(&mut fleet);
+    let count_verdicts = |fleet: &Fleet| count_stored_entries(fleet, 0, Stream::Verdict);
+    let delivered_count = count_verdicts(&fleet);
+    fleet.hosts[fleet.console].is_disk_stalled = true;
+    for (host, event_ids) in [(0, 0..2), (1, 2..3)] {
+        let keys = (0..1100).map(|index| build_key(SMALL_RULE, &index.to_string()));
+        let mut events =
+            Vec::from_iter(keys.flat_map(|key| build_contributions(&key, event_ids.clone())));
+        (events.iter_mut()).for_each(|event| event.time_ms += 20 * DAY_MS);
+        fleet.submit_contributions(host, events);
+    }
+    fleet.run_for(REPAIR_MS);
+    let storm_count = count_verdicts(&fleet) - delivered_count;
+    assert!(delivered_count > 0 && storm_count >= 1100);
+    restart_fleet_after(&mut fleet, 5 * DAY_MS);
+    corroborate_clocks(&mut fleet);
+    fleet.run_for(2 * REPAIR_MS);
+    assert_eq!(count_verdicts(&fleet), storm_count);
+}
+
+#[test]
 fn an_expired_verdict_with_a_receipt_returns_to_no_node_and_no_mirror() {
     let (mut fleet, key) = start_with_undelivered_verdict();
     let (keeper, others) = (2, [0, 1, 3]);

@@ -64,3 +64,23 @@ fn a_holder_that_answers_nothing_gets_one_window_of_requests_and_then_loses_its_
     assert!(fleet.count_drops(OWNER, "proofs_unanswered") > 0);
     (keys.iter()).for_each(|key| fleet.expect_alert(key, 0));
 }
+
+#[test]
+fn a_console_awaits_a_page_while_its_holder_reports_progress() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
+    let (console, key) = (fleet.console, build_key(LARGE_RULE, "target"));
+    let pages = delay_proofs(&mut fleet, HOLDER, console);
+    fleet.submit_events(HOLDER, &key, 0..100);
+    fleet.submit_events(OWNER, &key, 100..480);
+    fleet.run_until(REPAIR_MS, |_| !pages.borrow().is_empty());
+    fleet.run_for(TIMELY_MS);
+    let page_count = pages.borrow().len();
+    for _ in 0..50 {
+        fleet.inject_payload(HOLDER, console, Payload::Message(Message::ProofProgress));
+        fleet.run_for(1000);
+    }
+    assert_eq!(pages.borrow().len(), page_count);
+    assert!(!fleet.has_verified_alert(console, &key));
+    fleet.inject_payload(HOLDER, console, pages.borrow()[0].clone());
+    fleet.expect_alert(&key, 1000);
+}

@@ -2,11 +2,7 @@
 
 use hmesh_api::ReportPause;
 
-use hmesh_identity::SiteId;
-
 use super::*;
-use crate::fleet::summaries::Watches;
-use crate::wire::{KeySelector, SummaryRequest};
 
 const EPISODE_COUNT: u64 = 2000;
 
@@ -121,43 +117,4 @@ fn a_storm_across_sites_is_decided_although_one_of_its_first_owners_has_just_die
     submit_storm(&mut fleet, [0, 1]);
     fleet.run_for(2 * TIMELY_MS);
     assert_eq!(count_alerts(&fleet), EPISODE_COUNT);
-}
-
-#[test]
-fn a_standby_owner_waits_while_a_storm_s_verdicts_arrive_unless_it_is_promoted() {
-    let (mut watches, site) = (Watches::new(1 << 15), SiteId(1));
-    let keys = (0..EPISODE_COUNT).map(|index| build_key(SMALL_RULE, &index.to_string()));
-    let episodes = Vec::from_iter(keys.map(|key| get_rule(&key).get_episode(&key, START_MS)));
-    for episode in &episodes {
-        let selector = KeySelector {
-            key: episode.key.clone(),
-            derivation_id: 0,
-            times_ms: episode.get_time_range(),
-            priority: Priority::Live,
-        };
-        watches.add_candidate(
-            (episode.clone(), selector),
-            [site].into_iter(),
-            (0, 300),
-            true,
-        );
-    }
-    for (second, decided) in (0..10).zip(episodes.chunks(100)) {
-        (decided.iter())
-            .for_each(|episode| watches.record_verdict((site, episode), true, second * 1000));
-        watches.start_due_watches(second * 1000 + 999);
-    }
-    assert!(watches.requests.is_empty());
-    watches.promote_watches(|episode| Some(episode) == episodes.last());
-    watches.start_due_watches(10_000);
-    assert!(matches!(
-        std::mem::take(&mut watches.requests)[..],
-        [(_, SummaryRequest::Watch { .. })]
-    ));
-    // The verdicts have stopped. Those that need facts are requested again.
-    watches.start_due_watches(11_000);
-    assert!(matches!(
-        watches.requests[0],
-        (_, SummaryRequest::RequestVerdicts { .. })
-    ));
 }

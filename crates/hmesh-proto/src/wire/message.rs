@@ -540,6 +540,8 @@ pub enum Message {
     RequestSubstitute,
     /// Repeated while the sender works on the link's `RequestProof`s. Releases before 0.3.4 skip it.
     ProofProgress,
+    /// From a member, or from the server of a site's feed. Releases before 0.3.4 skip it.
+    DeciderProgress(Box<super::DeciderProgress>),
 }
 
 impl Message {

@@ -6,6 +6,7 @@ mod history;
 mod member;
 mod message;
 mod preview;
+mod progress;
 mod sketch;
 mod summary;
 
@@ -17,6 +18,7 @@ pub use self::message::*;
 pub use self::preview::*;
 pub use hmesh_log::{Decoder, Encoder};
 
+pub use self::progress::{DeciderLoad, DeciderProgress, PartitionSet};
 pub use self::sketch::{CELL_BYTES, Sketch};
 pub use self::summary::*;
 

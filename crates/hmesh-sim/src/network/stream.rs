@@ -96,7 +96,7 @@ impl Network {
             .senders
             .pop_front()
         {
-            if let Some(sent_ms) = self.send_stream_packet(sender) {
+            if let Some(sent_ms) = self.send_turn(sender) {
                 self.links
                     .entry(link_index)
                     .or_default()
@@ -108,6 +108,24 @@ impl Network {
             }
         }
         self.links.entry(link_index).or_default().is_scheduled = false;
+    }
+
+    /// Sends what `sender` may in one turn, and returns when that has left. On a thin shore link, small
+    /// messages share a turn, as QUIC puts them in one packet.
+    fn send_turn(&mut self, sender: EndpointId) -> Option<i64> {
+        let mut sent_ms = self.send_stream_packet(sender)?;
+        let Endpoint { host, peer, .. } = self.endpoints[&sender];
+        if self.paths.find_satellite_link(host, peer).is_none()
+            && let Some((_, kbit_s)) = self.paths.find_limited_link(host, peer)
+        {
+            let end_ms = self.now_ms + PACKET_PAYLOAD_BYTES as i64 * 8 / kbit_s;
+            while sent_ms < end_ms
+                && let Some(next_ms) = self.send_stream_packet(sender)
+            {
+                sent_ms = next_ms;
+            }
+        }
+        Some(sent_ms)
     }
 
     /// Sends one packet of the most urgent stream, if any, and returns when it has left.

@@ -39,7 +39,7 @@ fn build_storm(seed: u64) -> Scenario {
 }
 
 fn assert_bounded_work(mut report: Report) {
-    let get_ratio = |name: &str| report.counters[name] / f64::from(EPISODE_COUNT);
+    let get_ratio = |name: &str| report.counters[name] as f64 / f64::from(EPISODE_COUNT);
     let ratios = ["watches_started", "proof_requests", "verdicts_decided"].map(get_ratio);
     let drain_ms = report.last_episode_ms - STORM_MS;
     println!(
@@ -63,5 +63,14 @@ fn a_storm_on_thin_links_repeats_no_work() {
         let fault = Fault::ThinLink { site, kbit_s: 512 };
         scenario.add_fault(STORM_MS, OVERLOAD_MS, fault);
     }
+    assert_bounded_work(run_scenario(&scenario));
+}
+
+#[test]
+fn a_storm_on_saturated_processors_repeats_no_work() {
+    let mut scenario = build_storm(2);
+    // A run ends soon after its last action.
+    (scenario.actions).push((STORM_MS + OVERLOAD_MS, Action::BackUpDisks));
+    scenario.processor_bytes_per_ms = Some(150);
     assert_bounded_work(run_scenario(&scenario));
 }

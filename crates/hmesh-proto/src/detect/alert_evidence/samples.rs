@@ -10,7 +10,7 @@ use hmesh_verdict::CheckedVerdict;
 
 use super::{check_followed_verdict, log_missing_evidence};
 use crate::context::Context;
-use crate::detect::proof_server::pages::{PAGE_TIMEOUT_MS, PageCursor};
+use crate::detect::proof_server::pages::{PAGE_TIMEOUT_MS, PageCursor, is_page_overdue};
 use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::ring::RingOwner;
@@ -72,7 +72,9 @@ impl SampleJob {
 
     /// Requests the next page, unless it is this site's or has been requested.
     fn request_page(&mut self, context: &mut Context, ring: &RingOwner) {
-        if (self.request).is_some_and(|(_, deadline_ms)| deadline_ms <= context.clock_ms) {
+        if (self.request)
+            .is_some_and(|((_, link), deadline_ms)| is_page_overdue(context, link, deadline_ms))
+        {
             self.finish_site(true);
         }
         while self.request.is_none()

@@ -32,7 +32,10 @@ const HEAD_TRANSIT_MS: i64 = 2000;
 const MAX_ATTEMPTS: u32 = 3;
 /// Further episodes wait in the engine's queue.
 const MAX_AUDITS: usize = 512;
-const STARTS_PER_PASS: usize = 32;
+const STARTS_PER_PASS: usize = 128;
+/// A failed audit looks this often whether its suspended watch has resumed, and this many times.
+const RESUMPTION_POLL_MS: i64 = 500;
+const MAX_RESUMPTION_POLLS: u32 = 240;
 /// About 4 MB. Beyond this the set is emptied, and copies are proven again.
 const MAX_PROVEN_COPIES: usize = 1 << 15;
 
@@ -118,10 +121,14 @@ fn verify_copies(context: &mut Context, episode: &Episode, proof: &Proof) -> BTr
 }
 
 impl Decider {
-    /// Whether the ring has a candidate or an audit of `episode`.
+    /// Whether the ring has a candidate of `episode`, or an audit that is about to become one.
     pub fn needs_watch(&self, episode: &Episode) -> bool {
-        self.audits.running.contains_key(episode)
+        (self.audits.running.get(episode)).is_some_and(|audit| audit.attempt_count >= MAX_ATTEMPTS)
             || self.candidates.contains_key(&(Tier::Ring, episode.clone()))
+    }
+
+    pub fn has_audit(&self, episode: &Episode) -> bool {
+        self.audits.running.contains_key(episode)
     }
 
     /// Makes the audits prove every copy again, because a revocation may have voided some.
@@ -177,9 +184,11 @@ impl Decider {
         });
         if audit.unread_ms.is_none() {
             if !audit.unproven.is_empty() {
-                audit.due_ms = context.clock_ms
-                    + i64::from(context.config.uplink_signature_interval_ms)
-                    + HEAD_TRANSIT_MS;
+                let has_vessel =
+                    (audit.unproven.keys()).any(|site| context.directory.is_vessel(*site));
+                let deferral_ms =
+                    i64::from(context.config.uplink_signature_interval_ms) + HEAD_TRANSIT_MS;
+                audit.due_ms = context.clock_ms + if has_vessel { deferral_ms } else { 0 };
             } else if let Some(changed_ms) = audit.changed_ms {
                 audit = Audit::new(changed_ms);
             } else {
@@ -219,6 +228,14 @@ impl Decider {
             }
             if audit.attempt_count < MAX_ATTEMPTS {
                 request_copy_proofs(context, ring, &episode, &mut audit);
+                self.audits.running.insert(episode, audit);
+                return;
+            }
+            if audit.attempt_count < MAX_ATTEMPTS + MAX_RESUMPTION_POLLS
+                && (ring.get_summaries()).is_some_and(|owner| !owner.resume_watch(&episode))
+            {
+                audit.attempt_count += 1;
+                audit.due_ms = context.clock_ms + RESUMPTION_POLL_MS;
                 self.audits.running.insert(episode, audit);
                 return;
             }

@@ -16,7 +16,6 @@ use crate::log::Position;
 
 /// A sampled verdict whose check reads more facts is left to its candidate's next step.
 const MAX_IMMEDIATE_READS: u64 = 2048;
-const MAX_STORM_VERDICT_AGE_MS: i64 = 60_000;
 
 /// Whether a console will accept `verdict`, given proof of its score.
 pub(super) fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict) -> bool {
@@ -154,22 +153,9 @@ impl Decider {
             Some(verdict.decider.node) == server && !is_local
         };
         let verdict = context.check_verdict(&bytes);
-        // The old verdicts that a handoff requests are no storm.
-        let is_recent = |verdict: &&CheckedVerdict| {
-            verdict.body.detected_ms > context.unix_ms - MAX_STORM_VERDICT_AGE_MS
-        };
-        if let Some((verdict, summaries)) = verdict
-            .as_ref()
-            .ok()
-            .filter(is_recent)
-            .zip(ring.get_summaries())
-        {
+        if let Some((verdict, summaries)) = verdict.as_ref().ok().zip(ring.get_summaries()) {
             let needs_facts = !verdict.is_complete && !is_uncorroborated(verdict);
-            summaries.record_verdict(
-                (site, &verdict.body.get_episode()),
-                needs_facts,
-                context.clock_ms,
-            );
+            summaries.record_verdict((site, &verdict.body.get_episode()), needs_facts);
         }
         match verdict {
             Err(_) => context.count_drop("verdict_false"),

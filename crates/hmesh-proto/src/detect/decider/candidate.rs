@@ -16,6 +16,7 @@ use super::gaps::GapCause;
 use super::prover::Proving;
 use super::rule_changes::PackRequests;
 use super::search::GapSearch;
+use super::standbys::Standbys;
 use super::waits::{WaitReason, WaitTimers};
 use crate::encoding::compute_hash;
 
@@ -226,6 +227,7 @@ pub struct Decider {
     pub(super) search_delays_ms: BTreeMap<CandidateKey, i64>,
     pub(super) mask_hash: u64,
     pub(super) audits: Audits,
+    pub(super) standbys: Standbys,
     pub(super) pack_requests: PackRequests,
     pub findings: FindingQueue,
 }
@@ -235,6 +237,7 @@ impl Decider {
         let next = self.queues.values().flat_map(RuleQueue::iter_next);
         (next.map(|(due_ms, _)| *due_ms))
             .chain(self.findings.poll_timeout())
+            .chain(self.standbys.poll_timeout())
             .min()
     }
 
@@ -245,6 +248,18 @@ impl Decider {
 
     pub(super) fn count_rule_candidates(&self, rule: RuleId) -> usize {
         (self.queues.get(&rule)).map_or(0, RuleQueue::count_candidates)
+    }
+
+    /// Iterates over the rules of which at least `min_count` candidates are started or due.
+    pub(super) fn iter_busy_rules(
+        &self,
+        clock_ms: i64,
+        min_count: usize,
+    ) -> impl Iterator<Item = RuleId> {
+        self.queues.iter().filter_map(move |(rule, queue)| {
+            let due = (queue.unstarted.iter()).take_while(|(due_ms, _)| *due_ms <= clock_ms);
+            (queue.started.len() + due.take(min_count).count() >= min_count).then_some(*rule)
+        })
     }
 
     pub fn count_candidates(&self) -> usize {
@@ -261,6 +276,11 @@ impl Decider {
             self.requests.remove(&id);
         }
         self.masked.remove(&key);
+        if let State::Waiting(WaitReason::Held(queue)) = &candidate.state
+            && let Some(held) = self.standbys.held.get_mut(queue)
+        {
+            held.remove(&key);
+        }
         let rule = key.1.key.rule;
         if let Some((due_ms, queue)) = candidate.due_ms.zip(self.queues.get_mut(&rule)) {
             queue.get_set(&candidate).remove(&(due_ms, key));
@@ -299,6 +319,9 @@ impl Decider {
             }
             None => self.masked.insert(key.clone()),
         };
+        if let State::Waiting(WaitReason::Held(queue)) = candidate.state {
+            (self.standbys.held.entry(queue).or_default()).insert(key.clone());
+        }
         let request_ids = candidate.list_request_ids().into_iter();
         (self.requests).extend(request_ids.map(|id| (id, key.clone())));
         self.candidates.insert(key, candidate);

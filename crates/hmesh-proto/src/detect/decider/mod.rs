@@ -2,7 +2,8 @@
 //!
 //! Every node that evaluates a key may decide it. The first in rank does so at once; the others
 //! wait by rank, and stop when a verdict arrives that they have checked. A dead decider therefore
-//! costs one rank's wait, and a second decider only a duplicate verdict. Except in a storm, every node
+//! costs one rank's wait, and a second decider only a duplicate verdict. A busy one holds its
+//! `standbys` back for as long as it makes progress. Except in a storm, every node
 //! finds its witness before it waits, so that a later copy of the evidence cannot cancel the crossing.
 //!
 //! A candidate passes these steps, which `steps` connects:
@@ -32,6 +33,7 @@ mod prover;
 mod repeats;
 mod rule_changes;
 mod search;
+mod standbys;
 mod steps;
 mod waits;
 mod writer;
@@ -195,7 +197,7 @@ impl Decider {
                     (candidate.attempts, candidate.created_ms) = (None, context.clock_ms);
                     true
                 }
-                State::Waiting(WaitReason::Storm) => false,
+                State::Waiting(WaitReason::Storm | WaitReason::Held(_)) => false,
                 State::Queued | State::Waiting(_) => {
                     tier == Tier::Ring && candidate.due_ms > Some(due_ms)
                 }
@@ -232,6 +234,9 @@ impl Decider {
         episode: &Episode,
     ) {
         if let Some(candidate) = self.take_candidate(&(tier, episode.clone())) {
+            if let State::Waiting(WaitReason::Held(queue)) = candidate.state {
+                (self.standbys.held_verdicts).push((queue, candidate.created_ms));
+            }
             tracing::debug!(
                 alert_id = hex::encode(episode.get_id()),
                 ?tier,

@@ -379,6 +379,7 @@ impl Decider {
         (ring.proof_requests).handle_answer(&mut context.links, (id, connection), &proof);
         if let Some((key, _, site)) = self.find_requester((id, connection)) {
             let key = key.clone();
+            (self.standbys.progress_ms).insert(key.1.key.rule, context.clock_ms);
             self.update_proving(key, context.clock_ms, |proving| {
                 apply_proof(context, replicas, ring, Tier::Ring, proving, site, proof)
             });

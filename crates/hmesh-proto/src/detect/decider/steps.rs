@@ -7,7 +7,7 @@ use hmesh_correlate::{Episode, Rule, Timing, Witness};
 use hmesh_identity::SiteId;
 
 use super::cancellation::{SampleCheck, poll_decided};
-use super::candidate::{Candidate, CandidateKey, Decider, MAX_STARTED_CANDIDATES, State, Tier};
+use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
 use super::deferral::{defer_candidate, expire_refutations};
 use super::entries::find_entry_wait_ms;
 use super::gaps::{GapCause, get_expiry_clock_ms};
@@ -23,15 +23,13 @@ use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::site::replication::Replicator;
-use crate::timing::{BACKLOG_PAUSE_MS, RANK_WAIT_MS};
+use crate::timing::BACKLOG_PAUSE_MS;
 
 /// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
 /// A leaf notices the loss of its holders within this time.
 const LEAF_WAIT_MS: i64 = 5000;
 pub(super) const LEAF_RETRY_MS: i64 = 1000;
-/// In a storm, a rank waits a millisecond for each candidate of the rule, up to this long.
-const MAX_STORM_RANK_WAIT_MS: i64 = 5000;
 
 /// The parts that a decision reads and changes.
 pub(super) struct Parts<'a> {
@@ -122,6 +120,8 @@ impl Decider {
         }
         if let Some(next) = next {
             self.put_candidate(key, candidate, next);
+        } else {
+            (self.standbys.progress_ms).insert(key.1.key.rule, parts.context.clock_ms);
         }
     }
 
@@ -172,7 +172,7 @@ impl Decider {
     fn continue_decision(
         &mut self,
         parts: &mut Parts<'_>,
-        key @ (tier, episode): &CandidateKey,
+        key @ (_, episode): &CandidateKey,
         candidate: &mut Candidate,
         rule: Arc<Rule>,
         state: State,
@@ -195,10 +195,8 @@ impl Decider {
                 return schedule_state(State::Queued, clock_ms);
             }
             State::Queued | State::Masked | State::Deferred(_) | State::Waiting(_) => {
-                let get_wait_ms = || compute_rank_wait_ms(context, parts.ring, *tier, episode);
-                if let Some(due_ms) = self.find_storm_turn_ms(key, candidate, clock_ms, get_wait_ms)
-                {
-                    return schedule_state(State::Waiting(WaitReason::Storm), due_ms);
+                if let Some(wait) = self.find_standby_wait(context, parts.ring, key, candidate) {
+                    return Some(wait);
                 }
                 candidate.has_new_facts = false;
                 candidate.expiry_offset_ms = get_expiry_clock_ms(context) - clock_ms;
@@ -207,24 +205,6 @@ impl Decider {
             }
         };
         self.apply_search_result(parts, key, candidate, rule, result)
-    }
-
-    /// If the rule of `key` has a storm, returns the end of the half of the candidate's wait by rank that
-    /// then precedes its search. The higher ranks have as long a queue, so it is stretched by this one.
-    /// The other half keeps the ranks apart when their queues advance together.
-    fn find_storm_turn_ms(
-        &self,
-        key: &CandidateKey,
-        candidate: &mut Candidate,
-        clock_ms: i64,
-        get_wait_ms: impl FnOnce() -> i64,
-    ) -> Option<i64> {
-        let count = self.count_rule_candidates(key.1.key.rule);
-        let wait_ms = (count >= MAX_STARTED_CANDIDATES).then(get_wait_ms)? / 2;
-        let remaining_ms = Some(wait_ms - candidate.served_wait_ms).filter(|ms| *ms > 0)?;
-        candidate.served_wait_ms = wait_ms;
-        let rank_wait_ms = (count as i64).clamp(RANK_WAIT_MS, MAX_STORM_RANK_WAIT_MS);
-        Some(clock_ms + 2 * remaining_ms * rank_wait_ms / RANK_WAIT_MS)
     }
 
     fn apply_search_result(
@@ -355,9 +335,6 @@ impl Decider {
             let watch = (parts.ring.get_owner()?.summaries).get_started_watch(episode)?;
             let served_ms = (clock_ms - watch.changed_ms).min(wait_ms - rank_wait_ms / 2);
             candidate.served_wait_ms = candidate.served_wait_ms.max(served_ms);
-        }
-        if let Some(due_ms) = self.find_storm_turn_ms(key, candidate, clock_ms, || wait_ms) {
-            return schedule_state(State::Waiting(WaitReason::Storm), due_ms);
         }
         let timing = match (self.pack_requests).poll_timing(
             parts.context,

@@ -7,7 +7,7 @@ use hmesh_identity::SiteId;
 
 use super::candidate::Tier;
 use super::gaps::{GapCause, GapEnd};
-use crate::context::Context;
+use crate::context::{Context, QueueId};
 use crate::fleet::ring::RingOwner;
 use crate::placement::REPLICA_COUNT;
 use crate::timing::{COPY_WAIT_MS, RANK_WAIT_MS, SATELLITE_ROUND_TRIP_MS, SINGLE_SITE_WAIT_MS};
@@ -79,8 +79,10 @@ pub(super) enum WaitReason {
     SiteFeed,
     /// The watch has yet to load facts that may confirm a sampled verdict, that a former rule used, or with aliases.
     WatchLoading,
-    /// The rule has so many candidates that the higher ranks get more time.
+    /// The rule has so many candidates that a part of the wait by rank precedes the search.
     Storm,
+    /// The first decider is working through this queue.
+    Held(QueueId),
     /// The episode precedes its rule's last change, and the packs that matched its events are requested.
     PackDates,
     /// A partial replica is fetching the entries of the witness.

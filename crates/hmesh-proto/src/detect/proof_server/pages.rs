@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use hmesh_api::ConnectionId;
 use hmesh_correlate::{Engine, Key, Rule, Source};
 use hmesh_verdict::{VerdictBody, encode_rule};
 
@@ -14,6 +15,16 @@ use crate::wire::ProofQuery;
 /// Checking a page takes about 10 ms.
 const PAGE_FACTS: usize = 256;
 pub const PAGE_TIMEOUT_MS: i64 = 10_000;
+
+/// A page is awaited this much longer while its holder makes progress, which can be feigned.
+const MAX_PAGE_EXTENSION_MS: i64 = 120_000;
+
+/// Whether the page that the holder on `connection` owes by `deadline_ms` is no longer awaited.
+pub fn is_page_overdue(context: &Context, connection: ConnectionId, deadline_ms: i64) -> bool {
+    let timeout_ms =
+        (context.links).find_proof_timeout_ms(connection, deadline_ms - PAGE_TIMEOUT_MS);
+    context.clock_ms >= timeout_ms.clamp(deadline_ms, deadline_ms + MAX_PAGE_EXTENSION_MS)
+}
 
 pub struct PageCursor {
     times_ms: Range<i64>,

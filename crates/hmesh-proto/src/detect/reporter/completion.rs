@@ -9,12 +9,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use hmesh_api::ConnectionId;
 use hmesh_identity::SiteId;
 use hmesh_verdict::{CheckedVerdict, MAX_EXPORTED_BYTES};
 
 use super::Reporter;
 use crate::context::Context;
-use crate::detect::proof_server::pages::{PAGE_TIMEOUT_MS, PageCursor};
+use crate::detect::proof_server::pages::{PAGE_TIMEOUT_MS, PageCursor, is_page_overdue};
 use crate::detect::replicas::Replicas;
 use crate::encoding::encode;
 use crate::log::{MAX_ENTRY_BYTES, Position, Proof, ProvenFact};
@@ -94,6 +95,7 @@ struct CompletionJob {
     sites: Vec<SiteId>,
     cursor: PageCursor,
     request_id: u64,
+    connection: ConnectionId,
     deadline_ms: i64,
 }
 
@@ -238,7 +240,9 @@ impl Reporter {
         let expired: Vec<CompletionJob> = self
             .completions
             .jobs
-            .extract_if(.., |job| job.deadline_ms <= context.clock_ms)
+            .extract_if(.., |job| {
+                is_page_overdue(context, job.connection, job.deadline_ms)
+            })
             .collect();
         for job in expired {
             self.completions.schedule_retry(&job, context.clock_ms);
@@ -272,6 +276,7 @@ impl Reporter {
                     page_bytes: 0,
                     cursor: build_cursor(&verdict, target, attempt),
                     request_id: 0,
+                    connection: ConnectionId(0),
                     deadline_ms: 0,
                     verdict,
                 },
@@ -301,7 +306,7 @@ impl Reporter {
         };
         let holders = find_holders(site);
         let connection = holders[job.attempt as usize % holders.len()];
-        job.request_id = context.allocate_id();
+        (job.request_id, job.connection) = (context.allocate_id(), connection);
         // The first attempt uses the index, since a holder may still have the former pack.
         let (former_rule, timeout_ms) =
             match job.attempt > 0 && has_former_rule(context, &job.verdict) {

@@ -14,7 +14,7 @@ use super::MAX_WATCHES;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
-use crate::fleet::summaries::ServedWatch;
+use crate::fleet::summaries::{ServedWatch, count_shared_windows};
 use crate::log::Coverage;
 use crate::wire::{FactBatch, KeySelector, PageEnd, Priority};
 
@@ -57,11 +57,12 @@ fn get_batch_length(priority: Priority) -> usize {
     }
 }
 
-/// A logged verdict does not suffice, because it may be void.
+/// A logged verdict does not suffice, because it may be void. A shared watch has other episodes too.
 fn is_decided(context: &Context, replicas: &Replicas, selector: &KeySelector) -> bool {
     (context.rules.get_rule(selector.key.rule)).is_none_or(|rule| {
         let episode = rule.get_episode(&selector.key, selector.times_ms.end - 1);
-        replicas.is_marked_decided(context.identity.site, &episode)
+        count_shared_windows(rule) == 1
+            && replicas.is_marked_decided(context.identity.site, &episode)
     })
 }
 

@@ -2,6 +2,9 @@
 //!
 //! A watch selects new facts from its first moment, and its pages read the index later. So a fact may
 //! be sent twice, but none is missed.
+//!
+//! If a key's new facts exceed what the link takes, they are *skipped*, and pages bring them from the
+//! index. The owner asks for each of those, so a busy key gets only its share of the owner's window.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,8 +21,8 @@ use crate::wire::{Encoder, KeySelector, PageEnd, Priority, SummaryReply};
 /// Most witnesses need no more of one site. Each further page is four times as long.
 const FIRST_PAGE_FACTS: usize = 32;
 const MAX_PAGE_FACTS: usize = 2048;
-/// With more new facts waiting for the link, every watch starts again from the index.
-const MAX_QUEUED_FACTS: usize = 16_384;
+/// With more new facts waiting for the link, those of the busiest keys are skipped.
+const MAX_QUEUED_FACTS: usize = 4096;
 /// An owner ignores a verdict that the holder itself has signed, so a second one can save a decision.
 const MAX_SENT_VERDICTS: usize = 2;
 
@@ -41,6 +44,14 @@ pub struct ServedWatch {
     /// The time and the source of the oldest fact that a page has had.
     cursor: Option<(i64, Source)>,
     page_length: usize,
+    /// The time at which the pages end. The owner has had all older facts.
+    start_ms: i64,
+    /// Whether the last page has yet to be sent.
+    is_paging: bool,
+    /// Whether the pages replace skipped facts, so that further ones are skipped too.
+    is_skipping: bool,
+    /// The earliest time of the skipped facts that the present pages may miss.
+    skipped_ms: Option<i64>,
     /// Whether the owner has been told that the requested page must wait.
     is_postponed: bool,
     /// Whether it ends with the requested page.
@@ -50,11 +61,32 @@ pub struct ServedWatch {
 impl ServedWatch {
     pub fn new(selector: KeySelector) -> Self {
         Self {
+            start_ms: selector.times_ms.start,
+            is_paging: true,
+            is_skipping: false,
+            skipped_ms: None,
             selector,
             cursor: None,
             page_length: FIRST_PAGE_FACTS,
             is_postponed: false,
             is_suspended: false,
+        }
+    }
+
+    /// Starts the pages of the skipped facts, if there are any and no other pages are running. Returns
+    /// whether it did.
+    fn start_skipped_pages(&mut self) -> bool {
+        let Some(skipped_ms) = self.skipped_ms.take_if(|_| !self.is_paging) else {
+            return false;
+        };
+        (self.start_ms, self.cursor, self.page_length) = (skipped_ms, None, MAX_PAGE_FACTS);
+        (self.is_paging, self.is_skipping) = (true, true);
+        true
+    }
+
+    fn skip_fact(&mut self, time_ms: i64) {
+        if self.selector.times_ms.contains(&time_ms) {
+            self.skipped_ms = Some(self.skipped_ms.map_or(time_ms, |ms| ms.min(time_ms)));
         }
     }
 
@@ -78,6 +110,10 @@ impl ServedWatch {
         {
             return None;
         }
+        // The first page reads the index, which has every fact that has been skipped so far.
+        if let Some(skipped_ms) = self.skipped_ms.take_if(|_| self.cursor.is_none()) {
+            self.start_ms = self.start_ms.min(skipped_ms);
+        }
         // The last page may have ended within the facts of one entry, so that entry is repeated.
         let (end_ms, end_source) = match self.cursor {
             None => (times_ms.end, None),
@@ -89,7 +125,7 @@ impl ServedWatch {
         let engine = replicas.get_engine(&site)?;
         let mut facts = engine.load_page(
             key,
-            times_ms.start..end_ms,
+            self.start_ms..end_ms,
             end_source,
             self.page_length,
             true,
@@ -106,6 +142,8 @@ impl ServedWatch {
         // An entry with arrays can have more facts of one key than a page.
         let is_stalled = end == PageEnd::Unfinished && cursor == self.cursor;
         self.cursor = cursor.or(self.cursor);
+        self.is_paging = end == PageEnd::Unfinished;
+        self.is_skipping &= self.is_paging;
         self.page_length = (4 * self.page_length).min(if is_stalled {
             usize::MAX
         } else {
@@ -193,7 +231,8 @@ impl KeyServer {
             .iter_mut()
             .filter(|(_, watch)| is_selected(watch))
         {
-            watch.cursor = None;
+            (watch.cursor, watch.start_ms) = (None, watch.selector.times_ms.start);
+            watch.is_paging = true;
             self.requested_pages[watch.selector.priority as usize].insert(*id);
         }
     }
@@ -224,22 +263,56 @@ impl KeyServer {
 
     /// Queues a new `fact` if it is watched, and returns whether it is.
     pub fn feed_fact(&mut self, context: &Context, fact: &Fact, priority: Priority) -> bool {
-        let ids = self
-            .ids_by_key
-            .get(&fact.contribution.key)
-            .into_iter()
-            .flatten();
-        let is_watched = ids.map(|id| &self.watches[id]).any(|watch| {
-            watch.selector.times_ms.contains(&fact.contribution.time_ms)
-                && watch.is_derived_by(&context.rules)
-        }) && !is_doubtful_copy(context, fact);
-        let queue = &mut self.queues[priority as usize];
-        queue.extend(is_watched.then(|| fact.clone()));
-        if queue.len() > MAX_QUEUED_FACTS {
-            let keys = BTreeSet::from_iter(queue.drain(..).map(|fact| fact.contribution.key));
-            self.restart_watches(|watch| keys.contains(&watch.selector.key));
+        let Some(ids) = self.ids_by_key.get(&fact.contribution.key) else {
+            return false;
+        };
+        let time_ms = fact.contribution.time_ms;
+        let mut is_queued = false;
+        for id in ids.iter().filter(|_| !is_doubtful_copy(context, fact)) {
+            match self.watches.get_mut(id) {
+                Some(watch) if watch.is_skipping => watch.skip_fact(time_ms),
+                Some(watch) => {
+                    is_queued |= watch.selector.times_ms.contains(&time_ms)
+                        && watch.is_derived_by(&context.rules)
+                }
+                None => {}
+            }
         }
-        is_watched
+        let queue = &mut self.queues[priority as usize];
+        queue.extend(is_queued.then(|| fact.clone()));
+        if queue.len() > MAX_QUEUED_FACTS {
+            self.skip_busiest_keys(priority);
+        }
+        is_queued
+    }
+
+    /// Halves the queue of `priority`.
+    fn skip_busiest_keys(&mut self, priority: Priority) {
+        let queue = &mut self.queues[priority as usize];
+        let mut counts = BTreeMap::<&Key, usize>::new();
+        (queue.iter()).for_each(|fact| *counts.entry(&fact.contribution.key).or_default() += 1);
+        let mut counts = Vec::from_iter(counts.into_iter().map(|(key, count)| (count, key)));
+        counts.sort_unstable();
+        let (mut keys, mut kept_count) = (BTreeSet::new(), queue.len());
+        while let Some((count, key)) = counts.pop().filter(|_| kept_count > MAX_QUEUED_FACTS / 2) {
+            kept_count -= count;
+            keys.insert(key.clone());
+        }
+        let get_ids = |key| self.ids_by_key.get(&key).into_iter().flatten();
+        for fact in queue.extract_if(.., |fact| keys.contains(&fact.contribution.key)) {
+            for id in get_ids(fact.contribution.key) {
+                if let Some(watch) = self.watches.get_mut(id) {
+                    watch.skip_fact(fact.contribution.time_ms);
+                }
+            }
+        }
+        for id in keys.into_iter().flat_map(get_ids) {
+            if let Some(watch) = self.watches.get_mut(id)
+                && watch.start_skipped_pages()
+            {
+                self.requested_pages[watch.selector.priority as usize].insert(*id);
+            }
+        }
     }
 
     pub fn build_reply(
@@ -311,7 +384,9 @@ impl KeyServer {
                 page.or((!was_postponed).then_some((Vec::new(), PageEnd::Postponed)))?,
             ))
         })?;
-        if end != PageEnd::Postponed {
+        if end != PageEnd::Postponed
+            && !(self.watches.get_mut(&id)).is_some_and(ServedWatch::start_skipped_pages)
+        {
             self.requested_pages[priority as usize].remove(&id);
             if self.watches[&id].is_suspended {
                 self.remove_watch(id);

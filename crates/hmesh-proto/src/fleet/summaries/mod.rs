@@ -5,7 +5,7 @@
 //! | --- | --- | --- |
 //! | `held` | | a site's summaries, kept up to date and saved |
 //! | `server`, `served_feed` | `owner` | the feed of summaries: all records, newest first, and then their changes |
-//! | `key_server` | `watches` | a *watch*: the stored and the new facts of one candidate |
+//! | `key_server` | `watches`, `watch_queues`, `watch_requests` | a *watch*: the stored and the new facts of one candidate |
 
 mod held;
 mod key_server;
@@ -14,6 +14,8 @@ mod queries;
 mod served_feed;
 mod server;
 mod update_queue;
+mod watch_queues;
+mod watch_requests;
 mod watches;
 
 pub use self::held::ExportCursor;
@@ -24,8 +26,7 @@ pub use self::owner::{Delivery, SummaryOwner};
 pub use self::server::SummaryServer;
 #[cfg(test)]
 pub use self::update_queue::UpdateQueue;
-#[cfg(test)]
-pub use self::watches::Watches;
+pub use self::watches::count_shared_windows;
 
 use hmesh_correlate::get_day;
 

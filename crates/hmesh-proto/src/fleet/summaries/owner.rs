@@ -5,7 +5,7 @@
 //!
 //! The caller chooses the partitions and the links. Nothing here reads a local replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,12 +16,15 @@ use hmesh_correlate::{
 };
 use hmesh_identity::SiteId;
 
-use super::watches::{SiteProgress, Watch, Watches};
+use super::watch_queues::{QueueKey, WatchClass};
+use super::watches::{Watch, WatchCandidate, Watches};
 use super::{get_first_open_day, get_first_retained_day};
-use crate::context::Context;
+use crate::context::{Context, QueueId};
 use crate::link::SubscriptionKey;
 use crate::log::Position;
-use crate::timing::{RANK_WAIT_MS, SINGLE_SITE_WAIT_MS, VERDICT_TRANSIT_MS};
+use crate::timing::{
+    ANSWER_TIMEOUT_MS, RANK_WAIT_MS, RECENT_EVENT_MS, SINGLE_SITE_WAIT_MS, VERDICT_TRANSIT_MS,
+};
 use crate::wire::{
     Decoder, KeySelector, Message, PageEnd, PreviewUpdate, Priority, SummaryReply, SummaryRequest,
 };
@@ -34,6 +37,8 @@ const ENTITIES_PER_SLICE: usize = 1024;
 const DIAL_TIME_MS: i64 = 5000;
 /// A watch and its part of the decider's state take about 2 kB, and all together a quarter as much as the table.
 const TABLE_BYTES_PER_WATCH: usize = 8192;
+/// While a queue of watches is full, one slice of deferred shards is evaluated this often, for the other queues.
+const DEFERRED_INTERVAL_MS: i64 = 100;
 const SWEEP_INTERVAL_MS: i64 = 600_000;
 /// The index keeps the facts of ended watches until it has this many bytes, and twice as many as the
 /// running watches had loaded. Then it is emptied, and those load their facts again.
@@ -65,6 +70,8 @@ enum Evaluation {
     Backlog,
     /// Those of a requeued shard. Its candidates are not deferred again, so each gets its turn.
     Deferred,
+    /// Those of a requeued shard, while some queue has no room for its candidates.
+    Retried,
 }
 
 /// What a reply has brought for the decider.
@@ -92,6 +99,9 @@ pub struct SummaryOwner {
     /// Candidates whose windows end by this time may have been discarded as expired.
     discarded_end_ms: i64,
     next_sweep_ms: i64,
+    next_retry_ms: i64,
+    /// The suspended episodes whose facts an audit or a comparison has yet to read from the index.
+    unaudited: VecDeque<Episode>,
     /// The size of the index at the first sweep after it was emptied.
     loaded_index_bytes: Option<u64>,
 }
@@ -119,10 +129,12 @@ impl SummaryOwner {
             ranks: BTreeMap::new(),
             feeds: BTreeMap::new(),
             acquired_ms: context.clock_ms,
-            watches: Watches::new(max_watches),
+            watches: Watches::new(max_watches, &context.rules),
             first_day: i32::MIN,
             discarded_end_ms: i64::MIN,
             next_sweep_ms: context.clock_ms + SWEEP_INTERVAL_MS,
+            next_retry_ms: 0,
+            unaudited: VecDeque::new(),
             loaded_index_bytes: None,
         }
     }
@@ -134,7 +146,7 @@ impl SummaryOwner {
 
     fn send_requests(&mut self, context: &mut Context) {
         context.counters.watches += std::mem::take(&mut self.watches.started_count);
-        for (site, request) in std::mem::take(&mut self.watches.requests) {
+        for (site, request) in self.watches.take_messages(context.clock_ms) {
             if let Some(connection) = self.feeds.get(&site).and_then(|feed| feed.connection) {
                 (context.links).send(connection, Message::SummaryRequest(site, request));
             }
@@ -168,17 +180,21 @@ impl SummaryOwner {
         let plan = Arc::new(SummaryPlan::new(context.rules.clone()));
         self.counters = plan.list_counters();
         self.table.reset(plan);
-        self.clear_index();
+        self.clear_index(context);
         self.engine.set_rules(context.rules.clone());
         self.engine.expire(i64::MIN);
         context.request_reconciliation();
     }
 
     /// Drops all facts, and makes the started watches load theirs again.
-    fn clear_index(&mut self) {
+    fn clear_index(&mut self, context: &Context) {
+        (self.unaudited.drain(..)).for_each(|episode| self.table.defer_episode(&episode));
         self.engine.clear();
         self.loaded_index_bytes = None;
-        (self.feeds.keys()).for_each(|site| self.watches.repeat_watches(*site));
+        (self.feeds.keys()).for_each(|site| {
+            self.watches
+                .repeat_watches(*site, context.clock_ms - RECENT_EVENT_MS)
+        });
     }
 
     /// Follows the partitions in `ranks` on `links`, which has the link to a holder of each site.
@@ -204,7 +220,7 @@ impl SummaryOwner {
         let is_changed = !(ranks.clone().map(|rank| rank.0)).eq(self.ranks.keys().copied());
         if is_changed || !(ranks.clone().map(|rank| rank.1)).eq(self.ranks.values().copied()) {
             let former = std::mem::replace(&mut self.ranks, ranks.collect());
-            (self.watches).promote_watches(|episode| {
+            (self.watches).promote_watches(context.clock_ms, |episode| {
                 self.ranks.get(&episode.key.get_partition()) == Some(&0)
             });
             if !(self.ranks.keys()).all(|partition| former.contains_key(partition)) {
@@ -229,10 +245,11 @@ impl SummaryOwner {
                     partitions: self.ranks.keys().copied().collect(),
                     counters: self.counters.clone(),
                 };
-                self.watches.requests.push((site, request));
+                self.watches.requests.push_notification(site, request);
             }
             if is_new {
-                self.watches.repeat_watches(site);
+                self.watches
+                    .repeat_watches(site, context.clock_ms - RECENT_EVENT_MS);
             }
         }
         self.send_requests(context);
@@ -241,7 +258,7 @@ impl SummaryOwner {
     fn replace_feed(&mut self, context: &mut Context, site: SiteId, connection: ConnectionId) {
         self.send_requests(context);
         let former = self.end_feed(context, site);
-        self.watches.remove_claims(site);
+        self.watches.remove_feed(site);
         let feed = SummaryFeed {
             connection: Some(connection),
             id: context.allocate_id(),
@@ -259,9 +276,8 @@ impl SummaryOwner {
     fn forget_other_episodes(&mut self, context: &Context) {
         let start_ms = context.logs.get_retention_start_ms();
         self.discarded_end_ms = self.discarded_end_ms.max(start_ms);
-        self.watches.retain_episodes(|episode| {
-            self.ranks.contains_key(&episode.key.get_partition())
-                && episode.get_time_range().end > start_ms
+        (self.watches).retain_episodes(start_ms, |key| {
+            self.ranks.contains_key(&key.get_partition())
         });
     }
 
@@ -275,6 +291,7 @@ impl SummaryOwner {
         let feed = (self.feeds.get_mut(&site))
             .filter(|feed| (feed.connection, feed.id) == (Some(connection), id))?;
         let (clock_ms, mut delivery) = (context.clock_ms, None);
+        (self.watches.requests).record_reply(site, reply.get_priority(), clock_ms);
         match reply {
             SummaryReply::Records(priority, batch) => {
                 let is_live = priority == Priority::Live;
@@ -312,7 +329,9 @@ impl SummaryOwner {
             SummaryReply::Verdict(_, verdict) => {
                 delivery = Some(Delivery::Verdict(verdict.into_vec()))
             }
-            SummaryReply::VerdictsEnd(_, id) => self.watches.handle_verdicts_end(id, clock_ms),
+            SummaryReply::VerdictsEnd(_, id) => {
+                _ = self.watches.handle_verdicts_end((site, id), clock_ms)
+            }
             SummaryReply::Facts {
                 priority,
                 facts,
@@ -356,16 +375,11 @@ impl SummaryOwner {
                     .record_new_fact(&fact.contribution.key, context.clock_ms)
             });
         };
-        let progress = SiteProgress {
-            end: Some(end),
-            oldest_ms: facts.iter().map(|fact| fact.contribution.time_ms).min(),
-        };
+        let oldest_ms = facts.iter().map(|fact| fact.contribution.time_ms).min();
+        let episodes = (self.watches).handle_page((site, id), (end, oldest_ms), context.clock_ms);
         // The engine may have had these facts before the watch, and even an empty page can close a gap.
-        if let Some(episode) = self
-            .watches
-            .handle_page((site, id), progress, context.clock_ms)
-        {
-            self.engine.reopen_episode(episode);
+        for episode in episodes.into_iter().flatten() {
+            self.engine.reopen_episode(&episode);
         }
     }
 
@@ -385,7 +399,7 @@ impl SummaryOwner {
         for candidate in candidates {
             self.add_candidate(context, candidate, evaluation, awaits_claims);
         }
-        self.watches.start_due_watches(context.clock_ms);
+        self.watches.start_due_watches(context);
         has_more
     }
 
@@ -397,29 +411,50 @@ impl SummaryOwner {
     /// Evaluates the entities of some shards whose changes or candidates had no room. Returns whether
     /// more may remain.
     fn evaluate_deferred_shards(&mut self, context: &Context) -> bool {
+        let may_retry = context.clock_ms >= self.next_retry_ms;
         let mut cost = 0;
         while cost < ENTITIES_PER_SLICE {
-            let Some(count) = (self.watches.has_spare_room())
-                .then(|| self.table.requeue_shard())
-                .flatten()
-            else {
+            let evaluation = match self.watches.has_spare_room() {
+                true => Evaluation::Deferred,
+                false if may_retry => Evaluation::Retried,
+                false => return false,
+            };
+            let Some(count) = self.table.requeue_shard() else {
                 return false;
             };
-            self.evaluate_entities(context, Evaluation::Deferred, count);
+            self.next_retry_ms = context.clock_ms + DEFERRED_INTERVAL_MS;
+            self.evaluate_entities(context, evaluation, count);
             cost += count + 1;
         }
         true
     }
 
-    /// See [`Watches::suspend_watches`]. `is_needed` selects the episodes on which other parts work.
-    pub fn suspend_watches(&mut self, context: &mut Context, is_needed: impl Fn(&Episode) -> bool) {
+    /// See [`Watches::suspend_watches`]. `is_needed` selects the episodes that the decider works on, and
+    /// `is_audited` those of audits and comparisons. These need no watch, because the index keeps their facts.
+    pub fn suspend_watches(
+        &mut self,
+        context: &mut Context,
+        is_needed: impl Fn(&Episode) -> bool,
+        is_audited: impl Fn(&Episode) -> bool,
+    ) {
+        const REVIEWED_EPISODES: usize = 512;
         if !self.engine.has_work() && self.engine.count_waiting_candidates() == 0 {
-            let is_needed =
-                |episode: &Episode| self.engine.has_queued_copies(episode) || is_needed(episode);
-            context.counters.suspended_watches +=
-                self.watches.suspend_watches(context.clock_ms, is_needed);
+            let mut episodes = self.watches.suspend_watches(context.clock_ms, is_needed);
+            context.counters.suspended_watches += episodes.len() as u64;
+            episodes.extend((self.unaudited).drain(..self.unaudited.len().min(REVIEWED_EPISODES)));
+            episodes
+                .retain(|episode| self.engine.has_queued_copies(episode) || is_audited(episode));
+            self.unaudited.extend(episodes);
             self.send_requests(context);
         }
+    }
+
+    /// Makes `episode` a candidate again if its watch is suspended. Returns whether that has started.
+    pub fn resume_watch(&mut self, episode: &Episode) -> bool {
+        if self.watches.get_watch(episode).is_none() {
+            (self.table).queue_key(&episode.key, episode.get_time_range().start);
+        }
+        self.get_started_watch(episode).is_some()
     }
 
     fn add_candidate(
@@ -439,18 +474,28 @@ impl SummaryOwner {
             self.discarded_end_ms = self.discarded_end_ms.max(end_ms);
             return None;
         }
+        let class = match (is_live, end_ms > context.unix_ms - EARLY_AGE_MS) {
+            (true, _) => WatchClass::New,
+            (false, true) => WatchClass::Open,
+            (false, false) => WatchClass::Closed,
+        };
+        let [first, last] = self.watches.get_shared_episodes(&episode);
         let selector = KeySelector {
             key: episode.key.clone(),
             derivation_id: context.rules.get_rule(episode.key.rule)?.derivation_id(),
-            times_ms: get_watched_times(&context.rules, &episode)?,
-            priority: match is_live || end_ms > context.unix_ms - EARLY_AGE_MS {
-                true => Priority::Live,
-                false => Priority::Backlog,
-            },
+            times_ms: get_watched_times(&context.rules, &first)?.start..last.get_time_range().end,
+            priority: class.get_priority(),
         };
         let rank = *self.ranks.get(&episode.key.get_partition())?;
+        let queue = QueueKey {
+            class,
+            rule: episode.key.rule,
+            is_standby: rank > 0,
+        };
         if evaluation != Evaluation::Deferred
-            && !self.watches.has_room(&episode, &selector, rank > 0)
+            && !self
+                .watches
+                .has_room(&episode, queue, evaluation == Evaluation::Retried)
         {
             self.table.defer_episode(&episode);
             return None;
@@ -460,19 +505,22 @@ impl SummaryOwner {
             + i64::from(feeds.len() == 1) * SINGLE_SITE_WAIT_MS
             + i64::from(awaits_claims) * VERDICT_TRANSIT_MS;
         let sites = self.list_feed_sites(&feeds).into_iter();
-        (self.watches).add_candidate(
-            (episode, selector),
-            sites,
-            (context.clock_ms, wait_ms),
-            rank > 0,
-        );
+        let candidate = WatchCandidate {
+            episode: episode.clone(),
+            selector,
+            queue,
+            wait_ms,
+        };
+        if (self.watches).add_candidate(candidate, sites, context.clock_ms) {
+            self.engine.reopen_episode(&episode);
+        }
         Some(())
     }
 
     /// Does one slice of deferred work. Returns whether more remains.
     pub fn run_slice(&mut self, context: &mut Context) -> bool {
         if self.engine.is_damaged() {
-            self.clear_index();
+            self.clear_index(context);
         } else if self.engine.has_work() {
             self.engine.run_work();
         }
@@ -496,23 +544,37 @@ impl SummaryOwner {
         let index_bytes = self.engine.get_disk_bytes();
         let loaded_bytes = *self.loaded_index_bytes.get_or_insert(index_bytes);
         if index_bytes > MIN_COMPACTED_INDEX_BYTES.max(2 * loaded_bytes) {
-            self.clear_index();
+            self.clear_index(context);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
-        let has_requests = !self.watches.requests.is_empty();
+        let has_requests = self.watches.requests.has_changes();
         (has_requests.then_some(i64::MIN)).or(self.watches.poll_timeout())
     }
 
     /// See [`Watches::record_verdict`].
-    pub fn record_verdict(
-        &mut self,
-        verdict: (SiteId, &Episode),
-        needs_facts: bool,
-        clock_ms: i64,
-    ) {
-        self.watches.record_verdict(verdict, needs_facts, clock_ms);
+    pub fn record_verdict(&mut self, verdict: (SiteId, &Episode), needs_facts: bool) {
+        self.watches.record_verdict(verdict, needs_facts);
+    }
+
+    /// See [`Watches::held_verdicts`].
+    pub fn take_held_verdicts(&mut self) -> Vec<(QueueId, i64)> {
+        std::mem::take(&mut self.watches.held_verdicts)
+    }
+
+    pub fn release_watches(&mut self, queue: QueueId, clock_ms: i64) {
+        self.watches.release_watches(queue, clock_ms);
+    }
+
+    /// Iterates over the partitions of which this node is the first owner. There are none during a handoff,
+    /// in which the standbys know of episodes that this node has yet to find.
+    pub fn iter_loaded_first_partitions(&self, clock_ms: i64) -> impl Iterator<Item = u16> {
+        let is_loaded = clock_ms >= self.acquired_ms + ANSWER_TIMEOUT_MS
+            || self.feeds.values().all(|feed| feed.is_complete);
+        (self.ranks.iter())
+            .filter(move |(_, rank)| is_loaded && **rank == 0)
+            .map(|(partition, _)| *partition)
     }
 
     /// Ends the watch of an episode whose verdict this node has checked or written.

@@ -4,50 +4,50 @@
 //! started, it extends to every site that contributes, and ends only with a checked verdict, or when its
 //! window expires: a saturated summary does not show further events. If there are many, those without a
 //! witness are *suspended*: the owner forgets them, and the holders make each further event a change.
+//!
+//! If a rule's horizon has many windows, they need nearly the same facts. So they share one watch.
 
+use std::borrow::Cow;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{Episode, Key, RuleId, RuleSet};
+use hmesh_correlate::{Episode, Key, Rule, RuleId, RuleSet};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::wire::{EpisodePrefix, KeySelector, PageEnd, Priority, SummaryRequest};
+use super::watch_queues::{
+    MAX_UNANSWERED_WATCHES, QueueEntry, QueueKey, Queues, Stage, WatchClass,
+};
+use super::watch_requests::WatchRequests;
+use crate::context::{Context, QueueId};
+use crate::routing::find_first_owner_queue;
+use crate::wire::{EpisodePrefix, KeySelector, PageEnd, SummaryRequest};
 
-/// The time for claimed verdicts or a first page to arrive, by [`Priority`]. The backlog channel also
+/// The time for claimed verdicts or a first page to arrive, by [`crate::wire::Priority`]. The backlog channel also
 /// carries the stored records.
 const ANSWER_TIMEOUTS_MS: [i64; 2] = [2000, 10_000];
-/// The watches of one queue that await an answer. Further ones wait, so that a handoff or a storm
-/// requests verdicts and facts only as fast as they arrive.
-const MAX_UNANSWERED_WATCHES: usize = 256;
-
-/// At the limit of started watches, another waits this long for room. It then starts anyway, because the
-/// others may wait for a site that is cut off.
-const ROOM_TIMEOUT_MS: i64 = 60_000;
-/// In a *storm*, this many verdicts of one rule arrive in each [`STORM_PERIOD_MS`]. The first owners then
-/// lag by more than the wait by rank, and the others would repeat their work in the same order. So those
-/// start no watch of the rule until the storm ends, or for [`MAX_STORM_WAIT_MS`].
-const STORM_VERDICT_COUNT: usize = 32;
-const STORM_PERIOD_MS: i64 = 2000;
-const MAX_STORM_WAIT_MS: i64 = 30_000;
-/// A rule with less than this share of the limit of started watches does not wait for room.
-const RESERVED_SHARE_DIVISOR: usize = 64;
+/// Claimed verdicts are awaited for up to this many timeouts while their channel delivers other messages.
+const MAX_VERDICT_TIMEOUTS: i64 = 15;
+/// A watch requests the claimed verdicts of this many of its windows at once.
+const MAX_CLAIMED_WINDOWS: usize = 32;
 /// From an eighth of the limit on, a watch is suspended after this long without a fact.
 const IDLE_TIMEOUT_MS: i64 = 3_600_000;
 /// Near the limit, any watch is suspended this long after its last page.
 const MIN_RUNNING_MS: i64 = 5000;
+/// A watch counts once more for each this many bytes of its key, of which an owner has several copies.
+const KEY_BYTES_PER_WEIGHT: usize = 512;
+const MIN_SHARED_WINDOWS: i64 = 4;
 
-/// The requests that the watches have caused, each for the feed of a site.
-pub type Requests = Vec<(SiteId, SummaryRequest)>;
+/// Returns the number of consecutive windows of `rule` that share a watch.
+pub fn count_shared_windows(rule: &Rule) -> i64 {
+    Some(rule.horizon_ms() / rule.timespan_ms())
+        .filter(|count| *count >= MIN_SHARED_WINDOWS)
+        .unwrap_or(1)
+}
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    Scheduled,
-    /// This many sites have claimed a verdict, and have yet to send it.
-    AwaitingVerdicts(usize),
-    AwaitingFirstPage,
-    Running,
+fn get_prefix(episode: &Episode) -> EpisodePrefix {
+    *(episode.get_id().first_chunk()).expect("an id is longer than its prefix")
 }
 
 /// How much of one site's stored facts a watch has received on the present feed.
@@ -57,175 +57,137 @@ pub struct SiteProgress {
     pub end: Option<PageEnd>,
     /// The time of the oldest fact in the pages.
     pub oldest_ms: Option<i64>,
+    /// Whether the watch has been sent since this progress was reset.
+    is_sent: bool,
+    /// Whether the holder has the watch.
+    is_served: bool,
+}
+
+/// The requests for verdicts that a watch awaits.
+struct VerdictRound {
+    requests: Vec<(SiteId, u64)>,
+    started_ms: i64,
+    /// The number of the watch's windows at that time.
+    window_count: usize,
 }
 
 pub struct Watch {
-    id: u64,
+    entry: QueueEntry,
     selector: KeySelector,
+    /// The windows that are candidates, sorted.
+    windows: SmallVec<[i64; 1]>,
     /// The sites that may have evidence.
     pub sites: BTreeMap<SiteId, SiteProgress>,
-    /// Whether another owner ranks first.
-    is_standby: bool,
     created_ms: i64,
     /// When a summary or a new fact last changed the candidate.
     pub changed_ms: i64,
     /// When it last had a page.
     page_ms: i64,
-    stage: Stage,
-    /// The end of `stage`, unless that is [`Stage::Running`].
-    deadline_ms: i64,
+    verdict_round: Option<Box<VerdictRound>>,
 }
 
 impl Watch {
     pub fn is_started(&self) -> bool {
-        matches!(self.stage, Stage::AwaitingFirstPage | Stage::Running)
+        matches!(self.entry.stage, Stage::AwaitingFirstPage | Stage::Running)
     }
 
-    fn build_request(&self, site: SiteId) -> (SiteId, SummaryRequest) {
-        let (id, selector) = (self.id, self.selector.clone());
-        (site, SummaryRequest::Watch { id, selector })
-    }
-}
-
-/// The deadlines and ids of the watches of one rule and priority, at the first or at the other ranks.
-#[derive(Default)]
-struct Queue {
-    scheduled: BTreeSet<(i64, u64)>,
-    unanswered: BTreeSet<(i64, u64)>,
-    /// The watches that have left `scheduled`.
-    started_count: usize,
-    /// The start of a period of [`STORM_PERIOD_MS`], and the verdicts that have arrived in it.
-    verdict_period: (i64, usize),
-    /// The end of a storm, unless further verdicts arrive.
-    storm_end_ms: i64,
-}
-
-impl Queue {
-    fn record_verdict(&mut self, clock_ms: i64) {
-        let (start_ms, count) = &mut self.verdict_period;
-        if clock_ms - *start_ms >= STORM_PERIOD_MS {
-            (*start_ms, *count) = (clock_ms, 0);
-        }
-        *count += 1;
-        if *count >= STORM_VERDICT_COUNT {
-            self.storm_end_ms = clock_ms + STORM_PERIOD_MS;
-        }
+    fn is_waiting(&self) -> bool {
+        matches!(self.entry.stage, Stage::Scheduled | Stage::Held(_))
     }
 
-    /// Returns the next deadline, and its watch. A scheduled one waits `delay_ms` longer.
-    fn find_next(&self, delay_ms: i64) -> Option<(i64, u64)> {
-        let scheduled = (self.scheduled.first())
-            .filter(|_| self.unanswered.len() < MAX_UNANSWERED_WATCHES)
-            .map(|(due_ms, id)| {
-                let storm_end_ms = self
-                    .storm_end_ms
-                    .min(due_ms.saturating_add(MAX_STORM_WAIT_MS));
-                (due_ms.saturating_add(delay_ms).max(storm_end_ms), *id)
-            });
-        (self
-            .unanswered
-            .first()
-            .copied()
-            .into_iter()
-            .chain(scheduled))
-        .min()
-    }
-}
-
-/// Neither a storm of one rule nor a handoff delays the other watches.
-#[derive(Default)]
-struct Queues(BTreeMap<(usize, RuleId, bool), Queue>);
-
-impl Queues {
-    fn get_queue(&mut self, selector: &KeySelector, is_standby: bool) -> &mut Queue {
-        let key = (selector.priority as usize, selector.key.rule, is_standby);
-        self.0.entry(key).or_default()
+    fn get_flow(&self) -> (WatchClass, RuleId) {
+        (self.entry.key.class, self.entry.key.rule)
     }
 
-    fn count_started(&self) -> usize {
-        self.0.values().map(|queue| queue.started_count).sum()
-    }
-
-    /// Iterates over the next deadline of each queue, with at most `max_count` started watches.
-    fn iter_deadlines(&self, max_count: usize) -> impl Iterator<Item = (i64, u64)> {
-        let is_full = self.count_started() >= max_count;
-        self.0.values().filter_map(move |queue| {
-            let must_wait = is_full && queue.started_count > max_count / RESERVED_SHARE_DIVISOR;
-            queue.find_next(i64::from(must_wait) * ROOM_TIMEOUT_MS)
+    /// Iterates over the candidates of this watch, whose first episode is `first`.
+    fn iter_episodes(&self, first: &Episode) -> impl Iterator<Item = Episode> {
+        self.windows.iter().map(|&window| Episode {
+            window,
+            ..first.clone()
         })
     }
+}
 
-    fn get_set(&mut self, watch: &Watch) -> Option<&mut BTreeSet<(i64, u64)>> {
-        let queue = self.get_queue(&watch.selector, watch.is_standby);
-        match watch.stage {
-            Stage::Scheduled => Some(&mut queue.scheduled),
-            Stage::AwaitingVerdicts(_) | Stage::AwaitingFirstPage => Some(&mut queue.unanswered),
-            Stage::Running => None,
-        }
-    }
-
-    fn remove_watch(&mut self, watch: &Watch) {
-        self.get_queue(&watch.selector, watch.is_standby)
-            .started_count -= usize::from(watch.stage != Stage::Scheduled);
-        if let Some(set) = self.get_set(watch) {
-            set.remove(&(watch.deadline_ms, watch.id));
-        }
-    }
-
-    fn set_stage(&mut self, watch: &mut Watch, stage: Stage, deadline_ms: i64) {
-        self.remove_watch(watch);
-        (watch.stage, watch.deadline_ms) = (stage, deadline_ms);
-        self.get_queue(&watch.selector, watch.is_standby)
-            .started_count += usize::from(stage != Stage::Scheduled);
-        if let Some(set) = self.get_set(watch) {
-            set.insert((deadline_ms, watch.id));
-        }
-    }
+/// An episode that the summaries do not rule out.
+pub struct WatchCandidate {
+    pub episode: Episode,
+    /// Selects the facts of all episodes that share its watch.
+    pub selector: KeySelector,
+    pub queue: QueueKey,
+    /// The time from its first being a candidate to the start of its watch.
+    pub wait_ms: i64,
 }
 
 #[derive(Default)]
 pub struct Watches {
-    pub requests: Requests,
+    pub requests: WatchRequests,
     /// The number of watches that have started since the caller last reset this.
     pub started_count: u64,
+    /// The queue and the creation time of each held watch that has got a verdict, until the caller takes them.
+    pub held_verdicts: Vec<(QueueId, i64)>,
+    /// By the first of the episodes that share each.
     watches: BTreeMap<Episode, Watch>,
     episodes: BTreeMap<u64, Episode>,
+    /// The id of the watch and the window of each candidate.
+    prefixes: FxHashMap<EpisodePrefix, (u64, i64)>,
+    /// The results of [`count_shared_windows`] above 1.
+    shared_window_counts: BTreeMap<RuleId, i64>,
     queues: Queues,
     decided: BTreeSet<Episode>,
     /// The sites that claim to have a verdict of an episode.
     claims: FxHashMap<EpisodePrefix, SmallVec<[SiteId; 3]>>,
     last_id: u64,
-    /// Suspensions keep the started watches below this.
-    max_running_count: usize,
+    /// Suspensions keep the weight of the started watches below this.
+    max_running_weight: usize,
     /// The limit of the started watches, and of the scheduled ones of each queue.
-    max_count: usize,
+    max_weight: usize,
     /// The last watch that was tested for a suspension.
     last_tested_id: Option<u64>,
 }
 
 impl Watches {
-    pub fn new(max_running_count: usize) -> Self {
+    pub fn new(max_running_weight: usize, rules: &RuleSet) -> Self {
+        let counts = (rules.rules().iter()).map(|rule| (rule.id(), count_shared_windows(rule)));
         Self {
-            max_running_count,
-            max_count: max_running_count.max(MAX_UNANSWERED_WATCHES),
+            max_running_weight,
+            max_weight: max_running_weight.max(MAX_UNANSWERED_WATCHES),
+            shared_window_counts: counts.filter(|(_, count)| *count > 1).collect(),
             ..Self::default()
         }
     }
 
-    /// Whether the queue of `selector` takes another watch, or `episode` has one.
-    pub fn has_room(
-        &mut self,
-        episode: &Episode,
-        selector: &KeySelector,
-        is_standby: bool,
-    ) -> bool {
-        self.queues.get_queue(selector, is_standby).scheduled.len() < self.max_count
-            || self.watches.contains_key(episode)
+    /// Returns the first and the last of the episodes that share a watch with `episode`.
+    pub fn get_shared_episodes(&self, episode: &Episode) -> [Episode; 2] {
+        let count = *(self.shared_window_counts.get(&episode.key.rule)).unwrap_or(&1);
+        let first_window = episode.window - episode.window.rem_euclid(count);
+        [first_window, first_window + count - 1].map(|window| Episode {
+            window,
+            ..episode.clone()
+        })
+    }
+
+    fn get_first_episode<'a>(&self, episode: &'a Episode) -> Cow<'a, Episode> {
+        match self.shared_window_counts.contains_key(&episode.key.rule) {
+            true => Cow::Owned(self.get_shared_episodes(episode)[0].clone()),
+            false => Cow::Borrowed(episode),
+        }
+    }
+
+    /// Whether `queue` takes another watch, or `episode` needs no further one. A deferred episode gets only
+    /// the first half of a queue.
+    pub fn has_room(&self, episode: &Episode, queue: QueueKey, is_deferred: bool) -> bool {
+        self.queues.get_scheduled_weight(queue) < self.max_weight >> usize::from(is_deferred)
+            || self.watches.contains_key(&self.get_first_episode(episode))
     }
 
     /// Whether all queues are at most half full.
     pub fn has_spare_room(&self) -> bool {
-        (self.queues.0.values()).all(|queue| queue.scheduled.len() <= self.max_count / 2)
+        self.queues.get_max_scheduled_weight() <= self.max_weight / 2
+    }
+
+    /// See [`Queues::iter_busy_rules`].
+    pub fn iter_busy_rules(&self, min_count: usize) -> impl Iterator<Item = (RuleId, i64)> {
+        self.queues.iter_busy_rules(min_count)
     }
 
     /// Whether facts may be in transit for a watch that has been suspended since.
@@ -233,40 +195,46 @@ impl Watches {
         self.last_tested_id.is_some()
     }
 
-    /// If many watches have started, suspends some of those that have all their facts, and for which
-    /// `is_needed` is false. Returns their number.
-    pub fn suspend_watches(&mut self, clock_ms: i64, is_needed: impl Fn(&Episode) -> bool) -> u64 {
+    /// If many watches have started, suspends some of those that have all their facts, and no episode
+    /// for which `is_needed` is true. Returns their episodes.
+    pub fn suspend_watches(
+        &mut self,
+        clock_ms: i64,
+        is_needed: impl Fn(&Episode) -> bool,
+    ) -> Vec<Episode> {
         /// Without and with a surplus.
         const TESTED_WATCHES: [usize; 2] = [64, 4096];
-        let started_count = self.queues.count_started();
-        if started_count <= self.max_running_count / 8 {
-            return 0;
+        let started_weight = self.queues.get_started_weight();
+        if started_weight <= self.max_running_weight / 8 {
+            return Vec::new();
         }
-        let mut surplus_count = started_count.saturating_sub(self.max_running_count * 3 / 4);
+        let mut surplus = started_weight.saturating_sub(self.max_running_weight * 3 / 4);
         let first_id = self.last_tested_id.unwrap_or(0) + 1;
         let tested = (self.episodes.range(first_id..)).chain(self.episodes.range(..first_id));
-        let mut suspended = Vec::new();
-        for (id, episode) in tested.take(TESTED_WATCHES[usize::from(surplus_count > 0)]) {
-            let watch = &self.watches[episode];
+        let (mut suspended, mut episodes) = (Vec::new(), Vec::new());
+        for (id, first) in tested.take(TESTED_WATCHES[usize::from(surplus > 0)]) {
+            let watch = &self.watches[first];
             let is_idle = clock_ms - watch.page_ms.max(watch.changed_ms) >= IDLE_TIMEOUT_MS;
             self.last_tested_id = Some(*id);
-            if (is_idle || surplus_count > 0 && clock_ms - watch.page_ms >= MIN_RUNNING_MS)
+            if (is_idle || surplus > 0 && clock_ms - watch.page_ms >= MIN_RUNNING_MS)
                 && (watch.sites.values()).all(|site| site.end == Some(PageEnd::Complete))
-                && watch.stage == Stage::Running
-                && !is_needed(episode)
+                && watch.entry.stage == Stage::Running
+                && !(watch.iter_episodes(first)).any(|episode| is_needed(&episode))
             {
-                surplus_count = surplus_count.saturating_sub(1);
-                suspended.push(episode.clone());
+                surplus = surplus.saturating_sub(watch.entry.weight);
+                episodes.extend(watch.iter_episodes(first));
+                suspended.push(first.clone());
             }
         }
-        for episode in &suspended {
-            self.remove_watch(episode, |id| SummaryRequest::Suspend { id });
+        for first in &suspended {
+            self.remove_watch(first, |id| SummaryRequest::Suspend { id });
         }
-        suspended.len() as u64
+        episodes
     }
 
     pub fn get_watch(&self, episode: &Episode) -> Option<&Watch> {
-        self.watches.get(episode)
+        (self.watches.get(&self.get_first_episode(episode)))
+            .filter(|watch| watch.windows.binary_search(&episode.window).is_ok())
     }
 
     pub fn has_id(&self, id: u64) -> bool {
@@ -288,189 +256,324 @@ impl Watches {
         self.decided.contains(episode)
     }
 
+    /// Records that `site` claims verdicts, and requests those of the episodes whose watch has started.
     pub fn add_claims(&mut self, site: SiteId, prefixes: Vec<EpisodePrefix>) {
         /// Further claims are ignored, which costs only traffic.
         const MAX_CLAIMS: usize = 1 << 20;
         let room = MAX_CLAIMS.saturating_sub(self.claims.len());
         for prefix in prefixes.into_iter().take(room) {
             let sites = self.claims.entry(prefix).or_default();
-            if sites.len() < sites.inline_size() && !sites.contains(&site) {
-                sites.push(site);
+            if sites.len() == sites.inline_size() || sites.contains(&site) {
+                continue;
+            }
+            sites.push(site);
+            if let Some(&(id, window)) = self.prefixes.get(&prefix)
+                && let Some(first) = self.episodes.get(&id)
+                && self.watches[first].is_started()
+            {
+                let class = self.watches[first].entry.key.class;
+                let episode = Episode {
+                    window,
+                    ..first.clone()
+                };
+                self.last_id += 1;
+                (self.requests).request_verdicts(site, class, self.last_id, episode);
             }
         }
     }
 
-    /// Watches `episode` with `selector` at `sites`, `wait_ms` after it first was a candidate.
+    /// Watches `candidate` at `sites`. Returns whether it has joined a watch that had started without it.
     pub fn add_candidate(
         &mut self,
-        (episode, selector): (Episode, KeySelector),
+        candidate: WatchCandidate,
         sites: impl Iterator<Item = SiteId>,
-        (clock_ms, wait_ms): (i64, i64),
-        is_standby: bool,
-    ) {
-        let priority = selector.priority;
-        let watch = self.watches.entry(episode).or_insert_with_key(|episode| {
+        clock_ms: i64,
+    ) -> bool {
+        let WatchCandidate { episode, queue, .. } = candidate;
+        let first = self.get_first_episode(&episode).into_owned();
+        let watch = self.watches.entry(first).or_insert_with_key(|first| {
             self.last_id += 1;
-            self.episodes.insert(self.last_id, episode.clone());
-            Watch {
+            self.episodes.insert(self.last_id, first.clone());
+            let entry = QueueEntry {
                 id: self.last_id,
-                selector,
+                key: queue,
+                stage: Stage::Scheduled,
+                deadline_ms: i64::MAX,
+                weight: 1 + first.key.entity.len() / KEY_BYTES_PER_WEIGHT,
+            };
+            self.queues.insert_entry(&entry);
+            Watch {
+                entry,
+                selector: candidate.selector,
+                windows: SmallVec::new(),
                 sites: BTreeMap::new(),
-                is_standby,
                 created_ms: clock_ms,
                 changed_ms: clock_ms,
                 page_ms: clock_ms,
-                stage: Stage::Scheduled,
-                deadline_ms: i64::MAX,
+                verdict_round: None,
             }
         });
+        let id = watch.entry.id;
+        watch.changed_ms = clock_ms;
+        if queue.class < watch.entry.key.class {
+            (self.queues).update_entry(&mut watch.entry, |entry| entry.key.class = queue.class);
+            watch.selector.priority = queue.class.get_priority();
+            for site in watch.sites.keys() {
+                self.requests.move_request(*site, watch.get_flow(), id);
+            }
+        }
         for site in sites {
             if let Entry::Vacant(entry) = watch.sites.entry(site) {
                 entry.insert(SiteProgress::default());
-                (self.requests).extend(watch.is_started().then(|| watch.build_request(site)));
+                if watch.is_started() {
+                    self.requests.request_page(site, watch.get_flow(), id);
+                } else if watch.is_waiting() && watch.entry.stage != Stage::Scheduled {
+                    // It may be held for a site that no longer has all the evidence.
+                    (self.queues).set_stage(&mut watch.entry, Stage::Scheduled, clock_ms);
+                }
             }
         }
-        watch.changed_ms = clock_ms;
-        if watch.stage == Stage::Scheduled {
-            if priority == Priority::Live {
-                self.queues.remove_watch(watch);
-                watch.selector.priority = priority;
-            }
-            let due_ms = watch.deadline_ms.min(watch.created_ms + wait_ms);
-            self.queues.set_stage(watch, Stage::Scheduled, due_ms);
+        if watch.entry.stage == Stage::Scheduled {
+            let due_ms = (watch.entry.deadline_ms).min(watch.created_ms + candidate.wait_ms);
+            (self.queues).set_stage(&mut watch.entry, Stage::Scheduled, due_ms);
         }
+        let Err(index) = watch.windows.binary_search(&episode.window) else {
+            return false;
+        };
+        let prefix = get_prefix(&episode);
+        watch.windows.insert(index, episode.window);
+        self.prefixes.insert(prefix, (id, episode.window));
+        let claimants = self.claims.get(&prefix).filter(|_| watch.is_started());
+        for site in claimants.into_iter().flatten() {
+            self.last_id += 1;
+            (self.requests).request_verdicts(*site, queue.class, self.last_id, episode.clone());
+        }
+        watch.is_started()
     }
 
     /// Notes that `site` has sent a verdict of `episode`. If that `needs_facts` to be checked, a watch that has
     /// yet to start asks for it again, because only the latest of such verdicts are kept.
-    pub fn record_verdict(
-        &mut self,
-        (site, episode): (SiteId, &Episode),
-        needs_facts: bool,
-        clock_ms: i64,
-    ) {
-        let stage = self.watches.get(episode).map(|watch| watch.stage);
-        // An answer to a request shows no progress of another owner.
-        if matches!(stage, Some(Stage::AwaitingVerdicts(_))) {
-            return;
+    pub fn record_verdict(&mut self, (site, episode): (SiteId, &Episode), needs_facts: bool) {
+        self.record_held_verdict(episode);
+        if needs_facts && self.get_watch(episode).is_some_and(Watch::is_waiting) {
+            self.add_claims(site, vec![get_prefix(episode)]);
         }
-        for priority in [Priority::Live, Priority::Backlog] {
-            if let Some(queue) =
-                (self.queues.0).get_mut(&(priority as usize, episode.key.rule, true))
-            {
-                queue.record_verdict(clock_ms);
-            }
+    }
+
+    fn record_held_verdict(&mut self, episode: &Episode) {
+        if let Some(watch) = self.get_watch(episode)
+            && let Stage::Held(queue) = watch.entry.stage
+        {
+            self.held_verdicts.push((queue, watch.created_ms));
         }
-        if needs_facts && stage == Some(Stage::Scheduled) {
-            self.add_claims(
-                site,
-                Vec::from_iter(episode.get_id().first_chunk().copied()),
-            );
+    }
+
+    /// Makes the watches due that are held for `queue`.
+    pub fn release_watches(&mut self, queue: QueueId, clock_ms: i64) {
+        for id in self.queues.list_held_ids(queue) {
+            let watch = self.watches.get_mut(&self.episodes[&id]);
+            let entry = &mut watch.expect("an id has a watch").entry;
+            self.queues.set_stage(entry, Stage::Scheduled, clock_ms);
         }
     }
 
     /// Ends the wait as a standby of the watches for which this owner `is_first` now.
-    pub fn promote_watches(&mut self, is_first: impl Fn(&Episode) -> bool) {
-        for (episode, watch) in &mut self.watches {
-            if watch.is_standby && watch.stage == Stage::Scheduled && is_first(episode) {
-                self.queues.remove_watch(watch);
-                watch.is_standby = false;
-                self.queues
-                    .set_stage(watch, Stage::Scheduled, watch.deadline_ms);
+    pub fn promote_watches(&mut self, clock_ms: i64, is_first: impl Fn(&Episode) -> bool) {
+        for (first, watch) in &mut self.watches {
+            if watch.entry.key.is_standby && watch.is_waiting() && is_first(first) {
+                self.queues.update_entry(&mut watch.entry, |entry| {
+                    entry.key.is_standby = false;
+                    if entry.stage != Stage::Scheduled {
+                        (entry.stage, entry.deadline_ms) = (Stage::Scheduled, clock_ms);
+                    }
+                });
             }
         }
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
-        Some(self.queues.iter_deadlines(self.max_count).min()?.0)
+        Some(self.queues.iter_deadlines(self.max_weight).min()?.0)
     }
 
     /// Advances the watches whose stage has ended.
-    pub fn start_due_watches(&mut self, clock_ms: i64) {
+    pub fn start_due_watches(&mut self, context: &Context) {
+        let clock_ms = context.clock_ms;
         loop {
             let is_due = |(deadline_ms, _): &(i64, u64)| *deadline_ms <= clock_ms;
-            let Some((_, id)) = self.queues.iter_deadlines(self.max_count).find(is_due) else {
+            let Some((_, id)) = self.queues.iter_deadlines(self.max_weight).find(is_due) else {
                 return;
             };
-            let episode = &self.episodes[&id];
-            let watch = self.watches.get_mut(episode).expect("an id has a watch");
-            let priority = watch.selector.priority;
-            let claimants = (episode.get_id().first_chunk())
-                .filter(|_| watch.stage == Stage::Scheduled)
-                .and_then(|prefix| self.claims.remove(prefix));
-            let stage = if let Some(sites) = claimants {
-                let episode = episode.clone();
-                let request = SummaryRequest::RequestVerdicts {
-                    id,
-                    episode,
-                    priority,
-                };
-                (self.requests).extend(sites.iter().map(|site| (*site, request.clone())));
-                Stage::AwaitingVerdicts(sites.len())
-            } else if watch.is_started() {
-                Stage::Running
+            let first = self.episodes[&id].clone();
+            let watch = &self.watches[&first];
+            let (stage, deadline_ms) = if watch.is_started() {
+                (Stage::Running, i64::MAX)
+            } else if let Some((queue, end_ms)) = self.find_hold(context, watch) {
+                (Stage::Held(queue), end_ms)
+            } else if let Some(end_ms) = self.find_verdict_deadline_ms(watch, clock_ms) {
+                (Stage::AwaitingVerdicts, end_ms)
             } else {
-                let (alert_id, age_ms) =
-                    (hex::encode(episode.get_id()), clock_ms - watch.created_ms);
-                tracing::debug!(
-                    alert_id,
-                    age_ms,
-                    site_count = watch.sites.len(),
-                    "started a watch"
-                );
-                self.started_count += 1;
-                (self.requests).extend(watch.sites.keys().map(|site| watch.build_request(*site)));
-                Stage::AwaitingFirstPage
+                self.start_requests(&first, clock_ms)
             };
-            let deadline_ms = clock_ms + ANSWER_TIMEOUTS_MS[priority as usize];
-            self.queues.set_stage(watch, stage, deadline_ms);
+            let watch = self.watches.get_mut(&first).expect("an id has a watch");
+            self.queues.set_stage(&mut watch.entry, stage, deadline_ms);
         }
     }
 
-    /// Notes that a site has sent its claimed verdicts, none of which has ended the watch `id`.
-    pub fn handle_verdicts_end(&mut self, id: u64, clock_ms: i64) {
-        let watch = (self.episodes.get(&id)).and_then(|episode| self.watches.get_mut(episode));
-        if let Some(watch) = watch
-            && let Stage::AwaitingVerdicts(count @ 1..) = watch.stage
-        {
-            let deadline_ms = [watch.deadline_ms, clock_ms][usize::from(count == 1)];
-            (self.queues).set_stage(watch, Stage::AwaitingVerdicts(count - 1), deadline_ms);
-        }
+    /// Returns the queue of a higher rank for which `watch` must wait, and until when. A site that has all
+    /// the evidence ranks before the ring.
+    fn find_hold(&self, context: &Context, watch: &Watch) -> Option<(QueueId, i64)> {
+        let key = watch.is_waiting().then_some(&watch.selector.key)?;
+        let site_queue = (context.busy_deciders.iter_queues(key.rule))
+            .find(|(_, site, _)| watch.sites.keys().eq([site]))
+            .map(|(queue, ..)| queue);
+        let ring_queue = (watch.entry.key.is_standby).then(|| find_first_owner_queue(context, key));
+        let episode_count = self.queues.get_scheduled_weight(watch.entry.key);
+        context.find_hold(
+            site_queue.or(ring_queue.flatten())?,
+            watch.created_ms,
+            episode_count,
+        )
     }
 
-    /// Forgets what `site` has claimed on a feed that has ended.
-    pub fn remove_claims(&mut self, site: SiteId) {
+    /// Returns a later end of the wait for claimed verdicts, if a site that owes one is busy sending.
+    fn find_verdict_deadline_ms(&self, watch: &Watch, clock_ms: i64) -> Option<i64> {
+        let round = watch.verdict_round.as_ref()?;
+        let timeout_ms = ANSWER_TIMEOUTS_MS[watch.selector.priority as usize];
+        let progress_ms = (round.requests.iter())
+            .filter_map(|(site, id)| self.requests.find_progress_ms(*site, *id))
+            .max()?;
+        Some((progress_ms + timeout_ms).min(round.started_ms + MAX_VERDICT_TIMEOUTS * timeout_ms))
+            .filter(|end_ms| *end_ms > clock_ms)
+    }
+
+    /// Requests the claimed verdicts of the watch of `first`, or else its facts. Returns its next stage.
+    fn start_requests(&mut self, first: &Episode, clock_ms: i64) -> (Stage, i64) {
+        let watch = self
+            .watches
+            .get_mut(first)
+            .expect("the caller has found it");
+        let deadline_ms = clock_ms + ANSWER_TIMEOUTS_MS[watch.selector.priority as usize];
+        self.queues.record_request(watch.entry.key, clock_ms);
+        // False claims must not postpone the watch again and again.
+        let is_round_futile = (watch.verdict_round.take())
+            .is_some_and(|round| watch.windows.len() >= round.window_count);
+        let claimed = (watch.iter_episodes(first))
+            .filter_map(|episode| Some((self.claims.remove(&get_prefix(&episode))?, episode)));
+        let max_count = if is_round_futile {
+            usize::MAX
+        } else {
+            MAX_CLAIMED_WINDOWS
+        };
+        let mut requests = Vec::new();
+        for (sites, episode) in claimed.take(max_count) {
+            for site in sites {
+                self.last_id += 1;
+                let class = watch.entry.key.class;
+                (self.requests).request_verdicts(site, class, self.last_id, episode.clone());
+                requests.push((site, self.last_id));
+            }
+        }
+        if !requests.is_empty() && !is_round_futile {
+            watch.verdict_round = Some(Box::new(VerdictRound {
+                requests,
+                started_ms: clock_ms,
+                window_count: watch.windows.len(),
+            }));
+            return (Stage::AwaitingVerdicts, deadline_ms);
+        }
+        tracing::debug!(
+            alert_id =
+                (watch.iter_episodes(first).next()).map(|episode| hex::encode(episode.get_id())),
+            age_ms = clock_ms - watch.created_ms,
+            site_count = watch.sites.len(),
+            "started a watch"
+        );
+        self.started_count += 1;
+        for site in watch.sites.keys() {
+            (self.requests).request_page(*site, watch.get_flow(), watch.entry.id);
+        }
+        (Stage::AwaitingFirstPage, deadline_ms)
+    }
+
+    /// Returns the messages that the sites' windows admit.
+    pub fn take_messages(&mut self, clock_ms: i64) -> Vec<(SiteId, SummaryRequest)> {
+        let is_decided = |episode: &Episode| self.decided.contains(episode);
+        (self.requests).take_messages(clock_ms, is_decided, |site, id| {
+            let watch = self.watches.get_mut(self.episodes.get(&id)?)?;
+            let progress = watch.sites.get_mut(&site)?;
+            progress.is_served = true;
+            Some(match std::mem::replace(&mut progress.is_sent, true) {
+                true => SummaryRequest::RequestPage { id },
+                false => SummaryRequest::Watch {
+                    id,
+                    selector: watch.selector.clone(),
+                },
+            })
+        })
+    }
+
+    /// Notes that `site` has sent the verdicts of the request `id`.
+    pub fn handle_verdicts_end(&mut self, (site, id): (SiteId, u64), clock_ms: i64) -> Option<()> {
+        let episode = self.requests.remove_verdict_request(site, id)?;
+        let first = self.get_first_episode(&episode);
+        let watch = self.watches.get_mut(&first)?;
+        let round = watch.verdict_round.as_mut()?;
+        round.requests.retain(|request| *request != (site, id));
+        self.queues.record_answer(watch.entry.key, clock_ms);
+        if round.requests.is_empty() {
+            (self.queues).set_stage(&mut watch.entry, Stage::AwaitingVerdicts, clock_ms);
+        }
+        Some(())
+    }
+
+    /// Forgets the claims and the requests of a feed of `site` that has ended.
+    pub fn remove_feed(&mut self, site: SiteId) {
+        self.requests.remove_site(site);
         self.claims.retain(|_, sites| {
             sites.retain(|claimant| *claimant != site);
             !sites.is_empty()
         });
     }
 
-    /// Sends the started watches of `site` again, so that they load their facts from the start.
-    pub fn repeat_watches(&mut self, site: SiteId) {
+    /// Queues the started watches of `site` again, so that they load their facts from the start. Only
+    /// those that have changed since `recent_ms` remain new.
+    pub fn repeat_watches(&mut self, site: SiteId, recent_ms: i64) {
         for watch in self.watches.values_mut().filter(|watch| watch.is_started()) {
-            if let Some(progress) = watch.sites.get_mut(&site) {
-                *progress = SiteProgress::default();
-                self.requests.push(watch.build_request(site));
+            let Some(progress) = watch.sites.get_mut(&site) else {
+                continue;
+            };
+            *progress = SiteProgress {
+                is_served: progress.is_served,
+                ..SiteProgress::default()
+            };
+            if watch.entry.key.class == WatchClass::New && watch.changed_ms < recent_ms {
+                (self.queues)
+                    .update_entry(&mut watch.entry, |entry| entry.key.class = WatchClass::Open);
             }
+            (self.requests).request_page(site, watch.get_flow(), watch.entry.id);
         }
     }
 
-    /// Records a page from `site`, and requests the next. Returns the episode of the watch `id`.
+    /// Records a page from `site`, and requests the next. Returns the episodes of the watch `id`.
     pub fn handle_page(
         &mut self,
         (site, id): (SiteId, u64),
-        page: SiteProgress,
+        (end, oldest_ms): (PageEnd, Option<i64>),
         clock_ms: i64,
-    ) -> Option<&Episode> {
-        let episode = self.episodes.get(&id)?;
-        let watch = (self.watches.get_mut(episode)).filter(|watch| watch.is_started())?;
-        *watch.sites.get_mut(&site)? = page;
+    ) -> Option<impl Iterator<Item = Episode>> {
+        let first = self.episodes.get(&id)?;
+        let watch = (self.watches.get_mut(first)).filter(|watch| watch.is_started())?;
+        // Otherwise the page belongs to the facts that have been dropped since.
+        let progress = (watch.sites.get_mut(&site)).filter(|progress| progress.is_sent)?;
+        (progress.end, progress.oldest_ms) = (Some(end), oldest_ms);
         watch.page_ms = clock_ms;
-        self.queues.set_stage(watch, Stage::Running, i64::MAX);
-        let request = (site, SummaryRequest::RequestPage { id });
-        (self.requests).extend((page.end == Some(PageEnd::Unfinished)).then_some(request));
-        Some(episode)
+        self.queues.record_answer(watch.entry.key, clock_ms);
+        (self.queues).set_stage(&mut watch.entry, Stage::Running, i64::MAX);
+        match end {
+            PageEnd::Unfinished => self.requests.request_page(site, watch.get_flow(), id),
+            _ => self.requests.remove_page_request(site, id),
+        }
+        Some(watch.iter_episodes(first))
     }
 
     pub fn record_new_fact(&mut self, key: &Key, clock_ms: i64) {
@@ -484,31 +587,54 @@ impl Watches {
         }
     }
 
-    /// Ends the watch of an episode whose verdict this node has checked or written.
+    /// Stops watching an episode whose verdict this node has checked or written.
     pub fn mark_decided(&mut self, episode: &Episode) {
+        self.record_held_verdict(episode);
         self.decided.insert(episode.clone());
-        self.remove_watch(episode, |id| SummaryRequest::Unwatch { id });
+        self.remove_episode(episode);
     }
 
-    fn remove_watch(&mut self, episode: &Episode, build_request: fn(u64) -> SummaryRequest) {
-        let Some(watch) = self.watches.remove(episode) else {
+    fn remove_episode(&mut self, episode: &Episode) -> Option<()> {
+        let first = self.get_first_episode(episode);
+        let windows = &mut self.watches.get_mut(&first)?.windows;
+        windows.remove(windows.binary_search(&episode.window).ok()?);
+        let prefix = get_prefix(episode);
+        self.prefixes.remove(&prefix);
+        self.claims.remove(&prefix);
+        if windows.is_empty() {
+            self.remove_watch(&first, |id| SummaryRequest::Unwatch { id });
+        }
+        Some(())
+    }
+
+    fn remove_watch(&mut self, first: &Episode, build_request: fn(u64) -> SummaryRequest) {
+        let Some(watch) = self.watches.remove(first) else {
             return;
         };
-        let id = watch.id;
+        let id = watch.entry.id;
         self.episodes.remove(&id);
-        self.queues.remove_watch(&watch);
-        if watch.is_started() {
-            let sites = watch.sites.into_keys();
-            (self.requests).extend(sites.map(|site| (site, build_request(id))));
+        self.queues.remove_entry(&watch.entry);
+        for episode in watch.iter_episodes(first) {
+            self.prefixes.remove(&get_prefix(&episode));
+        }
+        for (site, progress) in watch.sites.iter().filter(|_| watch.is_started()) {
+            self.requests.remove_page_request(*site, id);
+            if progress.is_served {
+                self.requests.push_notification(*site, build_request(id));
+            }
         }
     }
 
-    /// Forgets the watches and the decisions of the episodes that fail `is_kept`.
-    pub fn retain_episodes(&mut self, is_kept: impl Fn(&Episode) -> bool) {
-        self.decided.retain(&is_kept);
-        let episodes = self.watches.keys().filter(|episode| !is_kept(episode));
-        for episode in Vec::from_iter(episodes.cloned()) {
-            self.remove_watch(&episode, |id| SummaryRequest::Unwatch { id });
+    /// Forgets the episodes whose windows end by `start_ms`, and the watches of the keys that fail
+    /// `is_owned`. Their decisions stay, so that a partition that returns costs no facts.
+    pub fn retain_episodes(&mut self, start_ms: i64, is_owned: impl Fn(&Key) -> bool) {
+        let is_retained = |episode: &Episode| episode.get_time_range().end > start_ms;
+        self.decided.retain(is_retained);
+        let episodes = (self.watches.iter())
+            .flat_map(|(first, watch)| watch.iter_episodes(first))
+            .filter(|episode| !is_retained(episode) || !is_owned(&episode.key));
+        for episode in Vec::from_iter(episodes) {
+            self.remove_episode(&episode);
         }
     }
 
@@ -521,7 +647,7 @@ impl Watches {
         });
         *self = Self {
             decided,
-            ..Self::new(self.max_running_count)
+            ..Self::new(self.max_running_weight, rules)
         };
     }
 }

@@ -3,7 +3,7 @@
 //! A holder that serves a console asks it for a signed *receipt*, and appends that to the site's
 //! settlement log, which reaches every node of the site and its mirrors. Each checks the signature.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_api::ConnectionId;
 use hmesh_identity::{Identity, Role, Signature, SiteId};
@@ -30,6 +30,8 @@ pub struct Deliveries {
     /// The settlement entries that `RetainedHistory::delivered` reflects.
     read_settlements: Coverage,
     next_record_ms: i64,
+    /// The newest time of each chunk with undelivered verdicts, when it was read. Later entries only raise it.
+    undelivered_times_ms: BTreeMap<ChunkId, i64>,
 }
 
 impl Deliveries {
@@ -181,7 +183,7 @@ impl Retention {
 
     /// Returns a time below which expiry deletes no undelivered verdict.
     pub(super) fn find_oldest_undelivered_ms(
-        &self,
+        &mut self,
         context: &mut Context,
         replicas: &Replicas,
     ) -> i64 {
@@ -196,15 +198,23 @@ impl Retention {
         for (site, _) in replicas.iter_replicas() {
             undelivered.extend(self.select_undelivered(context, *site).iter());
         }
-        if undelivered.count_entries() > CHUNKS_PER_PASS as u64 {
-            return 0;
+        let times_ms = &mut self.deliveries.undelivered_times_ms;
+        let (former_times_ms, mut read_count) = (std::mem::take(times_ms), 0);
+        let mut is_complete = true;
+        while let Some((chunk, _)) = undelivered.pop_chunk() {
+            if let Some(time_ms) = former_times_ms.get(&chunk) {
+                times_ms.insert(chunk, *time_ms);
+            } else if read_count < CHUNKS_PER_PASS {
+                read_count += 1;
+                let time_ms = (context.logs).read_chunk(chunk, |chunk| chunk.times.newest_ms);
+                times_ms.insert(chunk, time_ms);
+            } else {
+                is_complete = false;
+            }
         }
-        take_chunks(&mut undelivered)
-            .map(|(chunk, _)| {
-                context
-                    .logs
-                    .read_chunk(chunk, |chunk| chunk.times.newest_ms)
-            })
-            .fold(i64::MAX, i64::min)
+        match is_complete {
+            true => times_ms.values().copied().fold(i64::MAX, i64::min),
+            false => 0,
+        }
     }
 }
