@@ -4,6 +4,7 @@
 - Found by: reading the fix of V103
 - Test: `crates/hmesh-alerts/src/tests/sharing_convergence.rs`: `a_reopening_ends_on_board_when_an_earlier_verdict_mutes_its_alert_ashore`, expected to fail
 - Cost: none
+- Remaining: on board, the incident stays open until the console shares another state or a mute
 
 An alert reopens a closed incident ashore, and so on board. The console then learns that the alert was muted, from an earlier verdict of its episode, and closes the incident again.
 On board it stays open until the next state or mute. Nothing is hidden from the crew.

@@ -1,6 +1,6 @@
 # V58: after a console's restore, a problem's end and its next start are never sent
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `tests/system/output_failures.rs`: `a_console_with_a_new_disk_ends_an_open_problem_and_starts_its_next_occurrence`; `crates/hmesh-alerts/src/tests/problems.rs`: `a_new_disk_continues_a_problem_from_each_of_its_delivered_messages`, `a_repair_keeps_undelivered_audit_records_and_open_problems`
 - Cost: the annotation of a delivered problem grows by about 300 bytes

@@ -1,6 +1,6 @@
 # V62: an output's takeover takes 11 s if the sender's receiver drops packets
 - Class: P
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `tests/system/output_failures.rs`: `a_peer_takes_over_from_a_sender_whose_mail_server_does_not_answer`
 - Cost: if every sender needs over 1 s to connect, the first message after a start waits for a few takeovers. A webhook's idle connection is closed after 1 s

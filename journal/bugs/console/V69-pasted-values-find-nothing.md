@@ -1,9 +1,10 @@
 # V69: lookups and searches find nothing for values as people paste them, or as the log has them
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-alerts/web/tests/search.test.js`; `crates/hmesh-alerts/src/tests/incidents.rs`: `the_search_recognises_pasted_values`
 - Cost: a lookup of an account with a domain, or of a host's full name, scans each site twice. A search for a network shorter than /8 reads every incident
+- Remaining: a lookup of a host's full name in any field finds its events only if one of them has the full name. Otherwise the page links to a lookup of `host.name`
 
 The lookup, the incident search and `hmesh entity --values` each had their own idea of a value, and none knew that inputs split `CORP\ops`, or that `hmesh.account` drops any domain.
 

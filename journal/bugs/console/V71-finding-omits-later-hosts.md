@@ -1,9 +1,10 @@
 # V71: a finding's page omits a second compromised host, and the search does not find it
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-alerts/web/tests/search.test.js`: the last test; `crates/hmesh-alerts/src/tests/findings.rs`
 - Cost: a search reads up to 5,000 findings, and says so if there are more
+- Remaining: the search matches only a finding's own evidence, and not a host that followed
 
 A verdict lists only the events that first met its condition. An incident grows beyond that, but a finding has none, and the search covered only incidents.
 

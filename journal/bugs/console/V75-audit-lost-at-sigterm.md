@@ -1,6 +1,6 @@
 # V75: the audit record of a request that completes during a stop reaches no output
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `tests/system/output_failures.rs`: `a_request_that_completes_during_a_shutdown_reaches_the_audit_output`
 - Cost: none

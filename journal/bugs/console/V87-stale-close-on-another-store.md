@@ -1,9 +1,10 @@
 # V87: after a refill or failover, a stale close succeeds and closes an unseen alert
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: two independent tests of 0.3.3 (the second as V90)
 - Test: `a_close_with_the_numbers_of_another_store_is_refused`
 - Cost: a `last_sequence` above the incident's is refused too
+- Remaining: a stale close without `alert_count` succeeds if two stores give the incident the same `last_sequence`
 
 The guard refused only a lower `last_sequence`, but a sequence belongs to one store. After a refill, 9 to 12 of 60 stale closes passed.
 

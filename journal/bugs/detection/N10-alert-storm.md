@@ -63,3 +63,6 @@ The console changed with it:
 - Each document created a zstd context and loaded the dictionary. Those functions had 9% of the console's samples in a storm, not counting their allocations. Each thread now keeps its contexts.
 
 The console used 0.7 cores at about 1,400 alerts a second, and the nodes' deciders were the limit. So it does not yet skip the check of a known episode, or batch the writes of incidents.
+
+On a saturated host, six nodes decided 100 to 150 cross-site episodes a second. On 0.3.1, 100,000 episodes of 50 events took 324 s, and were still unverified when listed. The slowest alert of another rule took 75 s. That size has not been run again.
+Up to 0.3.3, 0 of 55 such alerts took over 5 s in a storm of 8,000 episodes, and 55 of 163 in one of 15,000 on a busier host. Of 150 episodes at once on one vessel, the last took 6 to 8 s in the simulator.

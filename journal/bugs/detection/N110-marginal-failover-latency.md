@@ -17,3 +17,6 @@ The hold is older than the failure: without the conditions of 7f7cb867 for waiti
 
 Routine evidence is no longer held while the backlog has a storm's verdicts and no evidence (`has_only_storm_backlog`). That test's slowest alert now takes 1,690 ms,
 and that of `a_storm_of_ten_times_the_link_leaves_other_rules_timely` 3,218 ms, after 4.3 to 4.9 s on earlier commits. Each is one simulated seed.
+
+During the work on 0.3.4, three more tests failed on one build and passed after unrelated changes. None is traced: `a_congested_shore_site_delays_…` (a p99 of 2,117 ms, then 487 ms), `a_vessel_whose_holders_have_died_…` (5,658 ms),
+and `a_vessel_leaves_a_port_that_has_lost_the_rest_of_the_shore` (24 late alerts). The last depends on the phase of the ticks, and may hide a bug.

@@ -5,6 +5,7 @@
 - Test: `crates/hmesh-sim/tests/simulation/regressions.rs`: `an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event`, `an_owner_whose_peers_are_slow_too_counts_no_copy_of_an_expired_event`
 - Cost: a satellite round trip for a witness by node whose events are not recent
 - Remaining: the owner, most of its peers and the mirror are slow by the age of the expired events, to within 10 minutes
+- Workaround: keep the clocks synchronized
 
 The retention period was 60 s, and the vessel returned 300 s after the events. Two owners gave the episode up for its expiry gap. The third had a clock that was 25 minutes slow, so it saw no gap, and decided.
 The test shows the cause: the chunk with the originals has expired on board, and later events have kept the chunk with the copies.

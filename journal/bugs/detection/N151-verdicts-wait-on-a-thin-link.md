@@ -5,6 +5,7 @@
 - Test: none
 - Cost: none, since nothing has changed
 - Remaining: alerts of a shore site whose link carries 256 kbit/s can miss P2 at the console. They are listed in the site at once
+- Workaround: read the alerts in the site
 
 The site decided within 30 ms. Its link was thin, a mirror's disk was full, and the seed has a burst of copies. What filled the link is not established.
 Without leaves, the same seed also served one false alert by node, which is not traced either.

@@ -5,6 +5,7 @@
 - Test: seed 1050 in the expected failure `no_site_is_left_out_of_a_request_for_copies_in_a_failover` of `crates/hmesh-sim/tests/simulation/false_alerts.rs`, whose cause is inferred. Seed 173 passes since unrelated changes to the uplink
 - Cost: none
 - Remaining: in the seconds after all mirrors of a vessel have failed together, a copy of one of its events can count as a second source by node
+- Workaround: none. The console marks the alert `single_source`
 
 All three mirrors crashed. 1.2 s later their successor answered a request for copies as complete and empty, from a replica that lacked events of 6 s before. It knew of no backlog yet.
 

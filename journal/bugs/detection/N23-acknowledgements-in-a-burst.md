@@ -5,6 +5,7 @@
 - Test: none. It needs 1,000 nodes on an otherwise idle machine, which CI does not have
 - Cost: none
 - Remaining: during faults and a burst of matching events, the p99 of acknowledgements can exceed P4's 250 ms
+- Workaround: give the node spare CPU and disk bandwidth
 
 The load had a scanner, churn, replays, a cut of 350 nodes, and 10 s in which 10% of the lines ashore matched. Each release ran three times, alternately, on one host of 32 cores. No run missed, invented or repeated an alert.
 

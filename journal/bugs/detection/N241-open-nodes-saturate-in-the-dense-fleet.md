@@ -8,3 +8,5 @@
 
 Three minutes after the load, the three open nodes of nearly every port still used a full core each, which is the limit of the protocol's thread. The machines as a whole were 36% idle after the heal.
 During the load each of them sent 25 to 40 Mbit/s. No profile was taken.
+
+The fleet had 6,000 nodes at 10% matching, and the load lasted 220 s. The unlisted episodes are 45% of all.

@@ -24,6 +24,6 @@ So the wider requests for copies may have lengthened the tail inside a site. The
 | `copies` 1058 | after a one-way cut, a new owner gives a site up as silent after 248 ms, and does not ask the vessel with the originals |
 | `copies` 1077 | a node of a vessel that has restarted takes the owner for unreachable without a probe |
 
-Seed 3010 of `copies` resembles 1058. Seed 30120 misses an episode of two vessels, one with full disks and one metered: no owner starts a watch. It is not traced.
+The seeds that fail on 0.3.4 are in [V125](V125-missed-episode-of-two-vessels.md) and [V127](V127-untraced-seeds-of-0.3.4.md).
 
 The fix for the seeds of `copies` is that only a site's own node may say that it has no copies, and that only unanswered probes exclude a site. It costs each witness by node a satellite round trip, and is not built.

@@ -34,3 +34,6 @@ The fixes ran only against these seeds and `false_alerts`, and the commits that 
 | 14 | 3.6 | 7.1 | A restarted owner awaited two dead ports for its first 7 s. The vessel awaited that owner, which answered its pings | a delegate stops waiting for a port with servers once its dials have failed: under 5 s |
 | 23 | 7.3 | 7.1 | The only port lost its disk, and the gateway crashed before the answer arrived | none |
 | 44 | 5.9 | 5.6 | A metered vessel's mirror stopped before it had the facts. The new preview and the request for copies took further round trips | none |
+
+In 600 seeds on 0.3.3, the p99 was 9.7 s inside a site, 6.6 s over a satellite and 9.7 s just after a fault. In 2,000 others, 0.3.2 had 6.6, 8.7 and 7.4 s.
+On real processes under dense faults, 33 of 117 alerts with two sources only by node took over 5 s, and up to 26 s.

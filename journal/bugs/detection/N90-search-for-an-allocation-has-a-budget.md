@@ -5,6 +5,7 @@
 - Test: `two_inner_counts_divide_a_millisecond_that_has_no_event_to_spare`; `two_inner_sums_divide_a_millisecond_that_has_no_amount_to_spare`, an expected failure; `only_a_search_that_exhausts_its_budget_is_reported`; `the_console_lists_a_rule_whose_search_was_abandoned`
 - Cost: none. Release 0.3.1 misses these episodes too
 - Remaining: a missed alert, never a false one, and never a silent one. It needs inner correlations other than counts that compete for many unequal events of one millisecond, with almost none to spare
+- Workaround: make the steps' detection rules disjoint. `hmesh rules check` warns if they share one
 
 For two `value_sum` steps over the same events this is the partition problem, which is NP-hard. An unbounded search would let one sender stop a node.
 So the search for one run of steps ends after evaluating 2^18 entries, plus 256 for each entry of the millisecond. Beyond that budget, a further event can also change the result either way.

@@ -12,3 +12,5 @@ that took over 60 s, 27 had evidence in one port, whose open nodes shared a mach
 
 The causes of [N11](N11-late-alerts-after-a-long-split.md) are fixed, and holders pause less on a saturated host. Every node of a port still indexes the
 whole backlog, and 6,000 nodes have not been run since.
+
+On 0.3.0, late alerts took up to 105 s among 6,000 nodes at 1% matching. That run has not been repeated.

@@ -1,6 +1,6 @@
 # J3: an oversized RELP message is answered OK
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: a model that read the journal
 - Test: `tests/system/node/inputs.rs`: `a_beats_event_with_many_members_counts_once`; `crates/hmesh-ingest/src/input/framing/long_json.rs`: `a_large_object_keeps_the_same_members_in_any_order`, `the_parser_rejects_an_event_that_cannot_be_shortened`; `tests/system/node/inputs.rs`: `a_beats_event_with_a_long_value_counts_once`; `crates/hmesh-ingest/src/input/framing/long_json.rs`: `a_long_array_keeps_its_ends_and_stays_valid`; `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`
 - Cost: rules do not see the middle of a long string or array of such an event, nor the largest members of a large object

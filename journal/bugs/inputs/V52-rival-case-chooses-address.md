@@ -1,6 +1,6 @@
 # V52: a client's text chooses the address when two cases of a parser hold
 - Class: S
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-rules/tests/sigma/parsers.rs`: `a_clients_text_chooses_no_address_through_another_case_or_pattern`, `a_more_general_pattern_clears_no_value_of_a_specific_one`
 - Cost: after a pattern with a wildcard and a group has matched, the later such patterns and cases are tried too

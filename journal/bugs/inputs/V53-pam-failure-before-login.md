@@ -1,6 +1,6 @@
 # V53: successful mail logins count as failures
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-rules/tests/sigma/service_logins.rs`: `a_module_that_fails_before_a_successful_login_is_no_failure`, `a_wrong_password_counts_once_in_any_batching_before_and_after_a_login`, `attempts_that_span_another_clients_first_login_count_once`, `a_login_at_one_service_hides_no_failure_of_another`
 - Cost: Dovecot logs no failure for a connection that ends with a login, and only the last user of one that does not. Hosts with PAM now share that limit

@@ -1,6 +1,6 @@
 # V55: a line without a header counts twice after its parser's time is corrected
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-correlate/tests/correlate/former_identities.rs`: `a_line_without_a_header_counts_once_after_its_parsers_time_is_corrected`
 - Cost: about 40 bytes and one more indexed fact for each matched line that only a parser dates

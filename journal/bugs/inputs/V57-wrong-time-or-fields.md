@@ -1,6 +1,6 @@
 # V57: eleven kinds of supported lines get a wrong time or address, or no fields
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-rules/tests/sigma/parsers.rs`: `a_line_of_each_kind_has_its_expected_fields`, `a_line_with_a_new_time_or_identity_records_its_previous_one`
 - Cost: a PAN-OS rule that logs only the start of sessions gives `log` and no longer `allow`. A matched line whose time a stated zone changes carries a mark

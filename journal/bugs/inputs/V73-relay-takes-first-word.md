@@ -1,6 +1,6 @@
 # V73: Postfix, PAN-OS, MikroTik and Snare give no evidence through the documented RELP action
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-rules/tests/sigma/parsers.rs`: `a_line_whose_first_word_a_relay_has_made_its_tag_is_the_same_event`
 - Cost: a few comparisons for each line with a tag and no process id

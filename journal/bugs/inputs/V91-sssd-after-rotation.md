@@ -1,6 +1,6 @@
 # V91: after each rotation, successful SSSD logins count as failures
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-event/tests/parsing/history.rs`: `a_directory_account_stays_known_in_the_file_after_a_rotation`
 - Cost: none

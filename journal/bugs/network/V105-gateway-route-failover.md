@@ -4,6 +4,7 @@
 - Found by: an independent test
 - Test: `the_successors_of_a_gateway_without_a_route_test_theirs_together`; expected to fail: `alerts_are_timely_after_the_holders_of_a_vessel_have_lost_their_route`
 - Cost: two small route tests by each node of a vessel after a demotion
+- Remaining: alerts exceed 5 s after a gateway has lost its route: 18.6 s in one simulated seed with five such holders and a link of 700 ms
 
 A contact proves a gateway's route for 3 s. Its demotion then takes one answer timeout of 900 ms, and three more between two reports of a member. A node without a role
 tests its route every 300 s, so each successor began that wait anew.

@@ -1,6 +1,6 @@
 # V36: the TCP fallback leaves a console or plant offline unless the seeds are the port's servers
 - Class: H
-- State: fixed
+- State: partly fixed
 - Found by: an independent test on real processes
 - Test: `crates/hmesh-proto/src/tests/networks.rs`: `a_console_or_a_plant_that_reaches_only_a_seed_that_is_no_server_gets_and_delivers_alerts`
 - Cost: the seed holds the relayed sites' logs meanwhile

@@ -1,6 +1,6 @@
 # V96: a root that reaches all leaves but no holder keeps the only copy of its events
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-proto/src/tests/leaves.rs`: `the_events_of_a_root_that_reaches_only_leaves_are_stored_by_the_other_holders`
 - Cost: two leaves store the site's new entries while the cut lasts

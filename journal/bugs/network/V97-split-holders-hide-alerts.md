@@ -1,6 +1,6 @@
 # V97: with two holders cut from the other three, attacks at connected leaves give no alert
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test, by a model
 - Test: `crates/hmesh-proto/src/tests/leaves.rs`: `attacks_at_leaves_alert_while_two_groups_of_holders_do_not_reach_each_other`
 - Cost: two leaves store the site's new entries while the cut lasts

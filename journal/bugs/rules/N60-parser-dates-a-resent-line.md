@@ -5,6 +5,7 @@
 - Test: `crates/hmesh-correlate/tests/correlate/former_identities.rs`: `a_line_that_a_new_parser_dates_counts_once`, `a_former_time_stands_for_no_other_line`, `copies_that_matched_different_rules_are_one_event`, `copies_with_overlapping_rules_match_all_of_them`, `a_dated_line_without_a_mark_counts_beside_its_undated_copy`, and the expected failure `copies_with_different_rules_serve_either_step_of_an_ordered_rule`; `crates/hmesh-proto/src/tests/dated_lines.rs`
 - Cost: about 40 bytes and one more indexed fact for each matched line whose identity a parser changes
 - Remaining: if each copy matched a listed rule that the other did not, a `temporal_ordered` or nested rule can lose one copy's
+- Workaround: let shippers empty their queues before the parser is published
 
 An event is identified by its time and its fingerprint. A [parser](../../design/pack-parsers.md) that sets `@timestamp` replaces the time of the line's header or shipper. So if a rule matched the unparsed line, and the
 line is sent both before and after the parser's publication, it counts twice. No built-in rule matches an unrecognised line.

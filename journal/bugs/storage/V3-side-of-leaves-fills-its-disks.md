@@ -1,6 +1,6 @@
 # V3: a cut-off side of leaves fills its disks with history, and misses attacks
 - Class: P
-- State: fixed
+- State: partly fixed
 - Found by: an independent test of 0.3.3, by a model
 - Test: `crates/hmesh-proto/src/tests/archives.rs`: `a_side_of_leaves_that_cannot_store_its_history_keeps_detecting_with_old_evidence`
 - Cost: a small gateway or server of such a side serves no archived history until the archives return

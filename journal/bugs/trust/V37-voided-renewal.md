@@ -1,6 +1,6 @@
 # V37: a voided renewal is shown as done, and never repeated
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test on real processes
 - Test: `tests/system/renewal.rs`: `a_renewal_that_is_voided_before_a_vessel_has_it_is_sent_again`
 - Cost: a hidden file in the authority's directory

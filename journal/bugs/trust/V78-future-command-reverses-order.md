@@ -1,6 +1,6 @@
 # V78: one block dated by a fast clock reverses later commands of other values
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: an independent test on real processes
 - Test: `crates/hmesh-proto/src/tests/blocks.rs`: `a_command_that_a_fast_clock_dated_delays_the_dates_of_its_own_values_only`
 - Cost: `hmesh unblock` sends its values twice

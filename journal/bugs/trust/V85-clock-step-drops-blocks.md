@@ -1,6 +1,6 @@
 # V85: a node whose clock steps ahead serves an empty block list
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: an independent test on real processes
 - Test: `crates/hmesh-proto/src/tests/responses.rs`: `a_step_of_a_node_s_clock_or_of_its_two_neighbours_does_not_change_the_time_of_its_blocks`
 - Cost: none
