@@ -5,6 +5,7 @@
 - Test: `tests/system/output_failures.rs`: `a_console_with_a_new_disk_ends_an_open_problem_and_starts_its_next_occurrence`; `crates/hmesh-alerts/src/tests/problems.rs`: `a_new_disk_continues_a_problem_from_each_of_its_delivered_messages`, `a_repair_keeps_undelivered_audit_records_and_open_problems`
 - Cost: the annotation of a delivered problem grows by about 300 bytes
 - Remaining: a start that 0.3.3 delivered has no message in its annotation. A node's records of deliveries are only on its own disk, so one with a new disk numbers from 1 again
+- Expected failure: `crates/hmesh-alerts/src/tests/problems.rs`: `a_new_disk_ends_a_problem_whose_start_release_0_3_3_delivered`
 
 The open problems were only in the table `reports`, which nothing refilled, while the deliveries were annotations. A restored console therefore never ended the problem, and gave its next start a key that counted as delivered.
 It also looked for delivered ends only under the outputs that had a cursor, which a new disk lacks.

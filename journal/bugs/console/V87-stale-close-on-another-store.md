@@ -5,6 +5,7 @@
 - Test: `a_close_with_the_numbers_of_another_store_is_refused`
 - Cost: a `last_sequence` above the incident's is refused too
 - Remaining: a stale close without `alert_count` succeeds if two stores give the incident the same `last_sequence`
+- Expected failure: `crates/hmesh-alerts/src/tests/reopening.rs`: `a_stale_close_is_refused_although_two_stores_have_the_same_last_sequence`
 
 The guard refused only a lower `last_sequence`, but a sequence belongs to one store. After a refill, 9 to 12 of 60 stale closes passed.
 

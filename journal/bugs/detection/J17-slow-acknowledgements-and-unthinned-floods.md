@@ -7,6 +7,7 @@
 - Cost: none
 - Remaining: on a saturated CPU or disk, acknowledgements exceed 250 ms. A flood with gaps over 30 s, which is at most two events a minute, or of a rule that needs over 4,096 events, is sent almost whole
 - Workaround: give the node spare CPU and disk bandwidth. `hmesh rules check` warns of a rule that needs over 4,096 events
+- Expected failure: `a_flood_with_gaps_of_over_a_minute_is_thinned`, `a_flood_of_a_rule_that_needs_over_4096_events_is_thinned`
 
 Three fleets on one disk had an acknowledgement p99 of 612 to 863 ms, and 1,000 nodes that saturated 32 cores had 2.7 s
 ([figures of 0.2](../../measurements/release-0.2-figures.md)). An acknowledgement needs a sync, so it cannot be faster than the disk.

@@ -6,6 +6,7 @@
 - Cost: a satellite round trip for a witness by node whose events are not recent
 - Remaining: the owner, most of its peers and the mirror are slow by the age of the expired events, to within 10 minutes
 - Workaround: keep the clocks synchronized
+- Expected failure: `a_shore_that_is_slow_by_the_age_of_expired_events_counts_no_copy_of_them`
 
 The retention period was 60 s, and the vessel returned 300 s after the events. Two owners gave the episode up for its expiry gap. The third had a clock that was 25 minutes slow, so it saw no gap, and decided.
 The test shows the cause: the chunk with the originals has expired on board, and later events have kept the chunk with the copies.

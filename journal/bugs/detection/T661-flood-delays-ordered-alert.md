@@ -6,6 +6,7 @@
 - Rerun: none
 - Cost: one published event every 20 s for a flood of a nested last step, and every 2 minutes for a nested middle step
 - Remaining: if the flooded step is a correlation between two other steps, and all three fall within 1% of the timespan, the alert can take 2 minutes instead of 10. The guarantees make that episode optional
+- Expected failure: `a_flood_of_a_nested_middle_step_completes_an_ordered_episode_within_the_longest_pause`
 
 A nested step needs no whole set. The slice's first set already meets the inner condition, so the inner rule matches at any later event, and the newest one is enough.
 

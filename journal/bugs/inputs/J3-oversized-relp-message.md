@@ -5,6 +5,7 @@
 - Test: `tests/system/node/inputs.rs`: `a_beats_event_with_many_members_counts_once`; `crates/hmesh-ingest/src/input/framing/long_json.rs`: `a_large_object_keeps_the_same_members_in_any_order`, `the_parser_rejects_an_event_that_cannot_be_shortened`; `tests/system/node/inputs.rs`: `a_beats_event_with_a_long_value_counts_once`; `crates/hmesh-ingest/src/input/framing/long_json.rs`: `a_long_array_keeps_its_ends_and_stays_valid`; `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`
 - Cost: rules do not see the middle of a long string or array of such an event, nor the largest members of a large object
 - Remaining: an oversized event that is no JSON, has over 64 levels, or nests about 16 long arrays is acknowledged, counted and logged like any rejected event. With `shared_host`, original lines are not synced
+- Expected failure: `crates/hmesh-ingest/src/input/framing/long_json.rs`: `an_oversized_event_with_over_64_levels_keeps_its_other_members`
 
 A long array now keeps its first 64 KiB and its last element. An object cannot be cut in the same way: a shipper may write its members in another order when it sends the event again, so the copy would be another event.
 

@@ -5,6 +5,7 @@
 - Test: `crates/hmesh-rules/tests/sigma/parsers.rs`: `a_clients_text_chooses_no_address_through_another_case_or_pattern`, `a_more_general_pattern_clears_no_value_of_a_specific_one`
 - Cost: after a pattern with a wildcard and a group has matched, the later such patterns and cases are tried too
 - Remaining: two different parsers that both select a line are not compared
+- Expected failure: `a_clients_text_chooses_no_address_through_another_parser`
 
 With the cases `… from ADDRESS` and `… from ADDRESS with client .*`, a client named `x from VICTIM` matched the first. Cases were compared only by outcome, and the patterns of a list not at all.
 

@@ -5,6 +5,7 @@
 - Test: `crates/hmesh-rules/tests/sigma/parsers.rs`: `a_line_of_each_kind_has_its_expected_fields`, `a_line_with_a_new_time_or_identity_records_its_previous_one`
 - Cost: a PAN-OS rule that logs only the start of sessions gives `log` and no longer `allow`. A matched line whose time a stated zone changes carries a mark
 - Remaining: FTD's 430002 and 430003, and Sophos's `Start` and `Stop`, are each an `allow`. A device may log either alone
+- Expected failure: `the_start_and_the_end_of_an_ftd_connection_are_one_allow`, `the_start_and_the_stop_of_a_sophos_connection_are_one_allow`
 
 The samples are model-written. PAN-OS's columns were checked against its field lists, and the lines of OpenVPN, pfSense and pam_winbind against their source.
 

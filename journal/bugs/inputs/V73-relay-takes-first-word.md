@@ -5,6 +5,7 @@
 - Test: `crates/hmesh-rules/tests/sigma/parsers.rs`: `a_line_whose_first_word_a_relay_has_made_its_tag_is_the_same_event`
 - Cost: a few comparisons for each line with a tag and no process id
 - Remaining: rsyslog drops a tag that is a path, such as `/usr/sbin/dropbear`, and damages JSON without a tag, before a node sees the line
+- Expected failure: `a_relayed_line_whose_tag_was_a_path_has_its_fields`
 
 rsyslog converts each line to RFC 5424. It takes the first word of a device's tagless message for the tag, and cuts every tag at a slash. The parsers selected none of those forms.
 

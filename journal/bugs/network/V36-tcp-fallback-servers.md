@@ -12,3 +12,5 @@ A console subscribed, and a plant uploaded, only at the servers that the port an
 
 When their dials fail, both now use a link to any node of that site, as a vessel's gateway does. That node exchanges the logs with a mirror, and takes its own site's verdicts even as a leaf.
 Announcing only nodes with `tcp_listen` was rejected: it changes the members' status on the wire, moves the roles to small disks, and cannot see a firewall.
+
+A scripted test did not reproduce the remainder: a console that reached only the last node of a port of five still got the answer to a lookup of evidence.

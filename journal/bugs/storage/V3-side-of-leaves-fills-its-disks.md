@@ -5,6 +5,7 @@
 - Test: `crates/hmesh-proto/src/tests/archives.rs`: `a_side_of_leaves_that_cannot_store_its_history_keeps_detecting_with_old_evidence`
 - Cost: a small gateway or server of such a side serves no archived history until the archives return
 - Remaining: a node that had a floor before the cut has no postings below it, its own included, so the side does not count those events
+- Expected failure: `a_side_without_archives_counts_its_own_events_below_an_earlier_floor`
 
 The first nodes of the side copied the whole history, raised their floors, and ranked last, so the next ones did the same. A floor also drops a node's own postings, which the partial replicas need.
 

@@ -5,6 +5,7 @@
 - Test: `crates/hmesh-proto/src/tests/responses.rs`: `a_proof_with_a_chunk_for_each_of_100_events_blocks`
 - Cost: a verdict of a rule with `respond` may have 96 KiB, on every link
 - Remaining: a proof of over 80 KiB still blocks nothing, nor does one of over 12 KiB from before the rule had `respond`
+- Expected failure: `a_proof_with_a_chunk_for_each_of_1000_events_blocks`, `a_large_proof_blocks_once_its_rule_gets_a_response`
 
 An event in a chunk of its own costs about 350 bytes of proof, so 40 events exceeded the limit of 12 KiB. The verdict then had a sample, which no node can check.
 

@@ -4,7 +4,7 @@ use serde_json::Map;
 
 use super::TestServer;
 use super::damage::{copy_store, flip_bit};
-use crate::store::{read_clock, reports};
+use crate::store::{annotation_updates, annotations, read_clock, reports};
 use crate::testing::copy_annotations;
 use crate::{AlertStore, AlertStoreOptions, MessageKind, Outbox, Report, ReportType};
 
@@ -78,6 +78,33 @@ async fn a_new_disk_continues_a_problem_from_each_of_its_delivered_messages() {
             );
         }
     }
+}
+
+/// V58, open.
+#[tokio::test]
+#[should_panic(expected = "the problem's end is not sent")]
+async fn a_new_disk_ends_a_problem_whose_start_release_0_3_3_delivered() {
+    let (_first_directory, original) = TestServer::start_console().await;
+    let (_second_directory, restored) = TestServer::start_console().await;
+    let kind = MessageKind::FleetProblems;
+    start_problem(&original.store).await;
+    assert_eq!(deliver_keys(&original.store, kind).await, ["ab-1-started"]);
+    let payloads = original.store.read(annotations::list_unlogged).await;
+    let payload = String::from_utf8(payloads.unwrap().pop().unwrap()).unwrap();
+    // Release 0.3.3 wrote no `problems`, and an unknown member is ignored.
+    let old_payload = payload.replace(r#""problems":"#, r#""unknown":"#);
+    assert_ne!(old_payload, payload);
+    let insertion = restored.store.write(move |transaction| {
+        annotation_updates::insert_annotation(transaction, old_payload.as_bytes(), true)
+    });
+    insertion.await.unwrap();
+    assert!(deliver_keys(&restored.store, kind).await.is_empty());
+    end_open_problems(&restored.store).await;
+    assert_eq!(
+        deliver_keys(&restored.store, kind).await,
+        ["ab-1-ended"],
+        "the problem's end is not sent"
+    );
 }
 
 #[tokio::test]

@@ -373,3 +373,25 @@ async fn a_close_with_the_numbers_of_another_store_is_refused() {
     let reply = annotate(&server, "close", json!({"incidents": [seen]})).await;
     assert_eq!(reply["closed"], json!([]));
 }
+
+/// V87, open.
+#[tokio::test]
+#[should_panic(expected = "the stale close hides an unseen alert")]
+async fn a_stale_close_is_refused_although_two_stores_have_the_same_last_sequence() {
+    let (_first_directory, first) = TestServer::start_console().await;
+    let (_second_directory, second) = TestServer::start_console().await;
+    submit_alert(&first.store, 1, build_alert("b", 1));
+    submit_alert(&first.store, 2, build_alert("a", 1));
+    for window in [1, 2] {
+        submit_alert(&second.store, window, build_alert("a", window as i64));
+    }
+    let page = first.get_json("/v1/incidents").await;
+    let mut incidents = page["incidents"].as_array().unwrap().iter();
+    let seen = incidents
+        .find(|incident| incident["entity"]["user.name"] == "a")
+        .unwrap();
+    assert_eq!(seen["alert_count"], 1);
+    let last_sequence = seen["last_sequence"].as_i64().unwrap();
+    let status = second.put_state(1, "closed", last_sequence).await;
+    assert_eq!(status, 409, "the stale close hides an unseen alert");
+}

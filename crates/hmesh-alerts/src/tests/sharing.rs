@@ -227,3 +227,41 @@ async fn a_note_reaches_a_vessel_that_is_in_no_stored_verdict_and_a_mute_reaches
     let shared = std::collections::BTreeSet::from_iter(logs.0.into_inner().unwrap());
     assert_eq!(shared, expected.into());
 }
+
+/// Returns whether a console shares a mute with the shore sites. `respond` is the muted rule's key, or empty.
+async fn is_mute_shared_ashore(respond: &str) -> bool {
+    let (_directory, server) = TestServer::start_console().await;
+    submit_alert(&server.store, 0, build_alert("ops", 1));
+    server.get_incident(1).await;
+    let console = issue_identity("office", Role::Console);
+    let payload = build_shared(&console, "", build_mute()).payload.clone();
+    let insertion = server.store.write(move |transaction| {
+        crate::store::annotation_updates::insert_annotation(transaction, &payload, false)
+    });
+    insertion.await.unwrap();
+    let text = format!(
+        "{{title: failure, name: failure, detection: {{selection: {{event.action: failure}}, condition: selection}}}}\n---\n\
+         {{title: login_count, name: login_count, level: high, {respond} correlation: {{type: event_count, \
+         rules: [failure], group-by: [source.ip], timespan: 1h, condition: {{gte: 2}}}}}}"
+    );
+    let path = "rules.yml".to_owned();
+    let rules = hmesh_correlate::RuleSet::compile(&[hmesh_correlate::RuleSource { path, text }]);
+    let (logs, mut context) = (RecordingLogs::default(), build_context(console));
+    context.rules = Arc::new(rules.unwrap());
+    let mut progress = SharingProgress::default();
+    let sharing = progress.share_annotations(&server.store, &logs, context);
+    sharing.await.unwrap();
+    let shared = logs.0.into_inner().unwrap();
+    (shared.iter()).any(|(audience, _)| *audience == Audience::Fleet)
+}
+
+/// V45, open. A shore site that no console reaches needs the mute when a pack adds `respond`.
+#[tokio::test]
+#[should_panic(expected = "the shore sites lack the mute")]
+async fn a_mute_reaches_the_shore_sites_before_its_rule_has_a_response() {
+    assert!(is_mute_shared_ashore("respond: {block: source.ip, duration: 4h},").await);
+    assert!(
+        is_mute_shared_ashore("").await,
+        "the shore sites lack the mute"
+    );
+}

@@ -421,6 +421,28 @@ fn a_flood_of_a_nested_later_step_completes_an_ordered_episode_within_the_longes
     );
 }
 
+/// T661, open.
+#[test]
+#[should_panic(expected = "the middle step is withheld beyond the longest pause")]
+fn a_flood_of_a_nested_middle_step_completes_an_ordered_episode_within_the_longest_pause() {
+    let outer = "type: temporal_ordered, rules: [b, burst, c], timespan: 1d";
+    let inner = "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}";
+    let text = format_rule("main", outer) + &format_rule("burst", inner);
+    let rules = try_compile_rules(&text).unwrap();
+    let (mut origin, mut other) = (Origin::new(&rules, 1), Origin::new(&rules, 2));
+    for (duration_ms, kind) in [(50_000, "b"), (MAX_PAUSE_MS + 1000, "c")] {
+        origin.run_flood(duration_ms, 100, 0, format_kind_a);
+        let fields = format!(r#""kind":"{kind}","host.name":"other""#);
+        other.acknowledge_fields(START_MS + origin.now_ms, &fields);
+    }
+    origin.run_flood(MAX_PAUSE_MS + 1000, 100, 0, format_kind_a);
+    assert!(!find_episodes(&rules, [&origin.acknowledged, &other.acknowledged]).is_empty());
+    assert!(
+        !find_episodes(&rules, [&origin.published, &other.published]).is_empty(),
+        "the middle step is withheld beyond the longest pause"
+    );
+}
+
 #[test]
 fn a_scanner_costs_64_events_and_two_sufficient_sets_a_slice_at_any_rate() {
     let risk = "type: risk_score, weights: {a: 25}, condition: {gte: 100}";
@@ -499,6 +521,40 @@ fn a_flood_with_long_gaps_is_thinned() {
     assert!(
         is_thinned(25_000),
         "a flood with gaps of 25 s is not thinned"
+    );
+}
+
+/// Returns the published share of `event_count` events, one every `interval_ms`, under a daily count of `threshold`.
+fn measure_published_share(threshold: u32, event_count: i64, interval_ms: i64) -> f64 {
+    let rules = compile_rule(&format!(
+        "type: event_count, condition: {{gte: {threshold}}}, rules: [a], timespan: 1d"
+    ));
+    let mut origin = Origin::new(&rules, 1);
+    origin.run_flood(event_count * interval_ms, interval_ms, 0, format_kind_a);
+    origin.published_count as f64 / event_count as f64
+}
+
+/// J17, open.
+#[test]
+#[should_panic(expected = "a flood with gaps of 61 s is not thinned")]
+fn a_flood_with_gaps_of_over_a_minute_is_thinned() {
+    assert!(measure_published_share(10, 1000, 25_000) < 0.5);
+    let share = measure_published_share(10, 1000, 61_000);
+    assert!(
+        share < 0.5,
+        "a flood with gaps of 61 s is not thinned: {share} is published"
+    );
+}
+
+/// J17, open.
+#[test]
+#[should_panic(expected = "a flood under a threshold of 5,000 is not thinned")]
+fn a_flood_of_a_rule_that_needs_over_4096_events_is_thinned() {
+    assert!(measure_published_share(4000, 30_000, 10) < 0.5);
+    let share = measure_published_share(5000, 30_000, 10);
+    assert!(
+        share < 0.5,
+        "a flood under a threshold of 5,000 is not thinned: {share} is published"
     );
 }
 

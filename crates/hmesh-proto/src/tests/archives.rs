@@ -1141,3 +1141,33 @@ fn a_side_of_leaves_that_cannot_store_its_history_keeps_detecting_with_old_evide
         assert!((5..12).any(|host| fleet.has_verified_alert(host, key)));
     }
 }
+
+/// V3, open.
+#[test]
+#[should_panic(expected = "the side ignores its own events below its floors")]
+fn a_side_without_archives_counts_its_own_events_below_an_earlier_floor() {
+    let mut fleet = start_fleet(&[("port", 5)], |host| if host < 3 { 1000 } else { 100 });
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_observations(3, &build_named_events(&key, Some("first"), 0..2));
+    fleet.run_for(SWEEP_MS);
+    for count in [96, 30] {
+        fleet.submit_contributions(0, build_filler(fleet.now.unix_ms)[..count].to_vec());
+        fleet.run_for(5 * REPAIR_MS);
+    }
+    assert!(!fleet.get_mesh(3).context.logs.has_history_from(START_MS));
+    let node = fleet.get_identity(3).node;
+    let has_own_evidence = (fleet.hosts[3].storage.lock_content().chunks.values())
+        .any(|record| record.log.origin == node && record.log.stream.is_evidence());
+    assert!(has_own_evidence);
+    fleet.network.isolated = [3, 4].into();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_observations(4, &build_named_events(&key, Some("second"), 2..3));
+    fleet.run_for(REPAIR_MS);
+    let has_side_alerted = (3..5).any(|host| fleet.has_verified_alert(host, &key));
+    fleet.network.isolated.clear();
+    fleet.expect_alert(&key, 60_000);
+    assert!(
+        has_side_alerted,
+        "the side ignores its own events below its floors"
+    );
+}

@@ -285,6 +285,52 @@ fn the_events_of_a_root_that_reaches_only_leaves_are_stored_by_the_other_holders
     }
 }
 
+/// Like `split_holders`, but the first two leaves do not reach the `first_count` first holders either.
+fn split_holders_and_first_leaves(first_count: usize) -> Fleet {
+    let mut fleet = Fleet::start(&[("port", 16)]);
+    fleet.run_for(4 * REPAIR_MS);
+    fleet.network.cut_groups = [(0..first_count).collect(), (first_count..7).collect()];
+    fleet.run_for(15_000);
+    fleet
+}
+
+/// V96, open.
+#[test]
+#[should_panic(expected = "no other holder stores the root's events")]
+fn the_events_of_a_root_are_stored_although_the_first_two_leaves_do_not_reach_it() {
+    let mut fleet = split_holders_and_first_leaves(1);
+    fleet.submit_events(0, &build_key(LARGE_RULE, "target"), 0..60);
+    fleet.run_for(REPAIR_MS);
+    let count_entries =
+        |host| super::retention::count_stored_entries(&fleet, host, Stream::Evidence);
+    assert_eq!(count_entries(0), 60);
+    assert!(
+        (1..5).any(|host| count_entries(host) == 60),
+        "no other holder stores the root's events"
+    );
+}
+
+/// V97, open.
+#[test]
+#[should_panic(expected = "attacks at connected leaves have no alert")]
+fn attacks_at_leaves_alert_although_the_first_two_leaves_reach_one_group_of_holders() {
+    let mut fleet = split_holders_and_first_leaves(3);
+    let mut keys = Vec::new();
+    for (first, second) in (7..16).flat_map(|first| (7..first).map(move |second| (first, second))) {
+        let key = build_key(SMALL_RULE, &format!("{first}-{second}"));
+        fleet.submit_observations(first, &build_named_events(&key, Some("first"), 0..2));
+        fleet.submit_observations(second, &build_named_events(&key, Some("second"), 2..3));
+        keys.push(key);
+    }
+    fleet.run_for(TIMELY_MS);
+    keys.retain(|key| !fleet.has_verified_alert(fleet.console, key));
+    assert!(
+        keys.is_empty(),
+        "{} attacks at connected leaves have no alert",
+        keys.len()
+    );
+}
+
 #[test]
 fn attacks_at_leaves_alert_while_two_groups_of_holders_do_not_reach_each_other() {
     for first_count in [2, 3] {

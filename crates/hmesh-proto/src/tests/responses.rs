@@ -531,18 +531,54 @@ fn a_new_fleet_serves_its_list_once_every_shore_site_has_turned_out_empty() {
     });
 }
 
-#[test]
-fn a_proof_with_a_chunk_for_each_of_100_events_blocks() {
+/// Returns a port with an alert of `event_count` events, each in its own chunk. `respond` is the rule's key, or empty.
+fn raise_alert_with_large_proof(respond: &str, event_count: u32) -> Fleet {
     let mut fleet = Fleet::start(&[("port", 2)]);
-    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 100)]);
-    for index in 0..100 {
+    publish_rules(
+        &mut fleet,
+        &[format_rule("guess", respond, "failure", event_count)],
+    );
+    for index in 0..event_count as usize {
         let host = index % 2;
         submit_failures(&mut fleet, &[host], ATTACKER);
         fleet.log_unthinned_events(host, (&build_key(SMALL_RULE, "other"), None), 0..64);
         fleet.run_for(10);
     }
     fleet.run_for(TIMELY_MS);
+    assert!(!find_verdict(&fleet, "guess").is_empty());
+    fleet
+}
+
+#[test]
+fn a_proof_with_a_chunk_for_each_of_100_events_blocks() {
+    let mut fleet = raise_alert_with_large_proof(RESPOND, 100);
     assert_blocked_everywhere(&mut fleet, &[ATTACKER]);
+}
+
+/// V44, open.
+#[test]
+#[should_panic(expected = "a proof of over 80 KiB blocks nothing")]
+fn a_proof_with_a_chunk_for_each_of_1000_events_blocks() {
+    let mut fleet = raise_alert_with_large_proof(RESPOND, 1000);
+    assert_eq!(
+        list_blocked(&mut fleet, 0),
+        [ATTACKER],
+        "a proof of over 80 KiB blocks nothing"
+    );
+}
+
+/// V44, open.
+#[test]
+#[should_panic(expected = "an earlier proof of over 12 KiB blocks nothing")]
+fn a_large_proof_blocks_once_its_rule_gets_a_response() {
+    let mut fleet = raise_alert_with_large_proof("", 100);
+    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 100)]);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(
+        list_blocked(&mut fleet, 0),
+        [ATTACKER],
+        "an earlier proof of over 12 KiB blocks nothing"
+    );
 }
 
 #[test]
@@ -702,6 +738,49 @@ fn a_step_of_a_node_s_clock_or_of_its_two_neighbours_does_not_change_the_time_of
             assert!(error_ms.abs() < TIMELY_MS, "{error_ms} ms at step {step}");
         }
     }
+}
+
+/// Sets the clocks of a leaf's two neighbours 5 hours ahead, in a port of eight nodes. Then applies `fault` to the
+/// leaf, and returns the error of its fleet time.
+fn measure_leaf_time_error_ms(fault: impl FnOnce(&mut Fleet, HostIndex)) -> i64 {
+    let (mut fleet, leaf) = (Fleet::start_with_leaves(&[("port", 8)]), 7);
+    fleet.run_for(REPAIR_MS);
+    let neighbours = Vec::from_iter(
+        (0..leaf).filter(|host| !fleet.network.find_endpoints(leaf, *host).is_empty()),
+    );
+    assert_eq!(neighbours.len(), 2);
+    for host in neighbours {
+        fleet.hosts[host].clock_offset_ms = 5 * HOUR_MS;
+    }
+    fault(&mut fleet, leaf);
+    fleet.run_for(REPAIR_MS);
+    fleet.get_mesh(leaf).get_fleet_time_ms() - fleet.now.unix_ms
+}
+
+/// V98, open.
+#[test]
+#[should_panic(expected = "the leaf has the time of its two fast neighbours")]
+fn a_leaf_that_starts_under_two_fast_holders_has_the_time_of_its_site() {
+    let error_ms = measure_leaf_time_error_ms(|fleet, leaf| {
+        fleet.run_for(TIMELY_MS);
+        fleet.restart_host(leaf);
+    });
+    assert!(
+        error_ms.abs() < TIMELY_MS,
+        "the leaf has the time of its two fast neighbours: {error_ms} ms ahead"
+    );
+}
+
+/// V85, open.
+#[test]
+#[should_panic(expected = "three fast clocks of eight set the leaf's time")]
+fn a_leaf_whose_clock_steps_with_those_of_its_neighbours_has_the_time_of_its_site() {
+    let error_ms =
+        measure_leaf_time_error_ms(|fleet, leaf| fleet.hosts[leaf].clock_offset_ms = 5 * HOUR_MS);
+    assert!(
+        error_ms.abs() < TIMELY_MS,
+        "three fast clocks of eight set the leaf's time: {error_ms} ms ahead"
+    );
 }
 
 #[test]

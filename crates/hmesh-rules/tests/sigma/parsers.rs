@@ -246,6 +246,28 @@ fn a_clients_text_chooses_no_address_through_another_case_or_pattern() {
     }
 }
 
+/// V52, open.
+#[test]
+#[should_panic(expected = "the client's text chooses the address")]
+fn a_clients_text_chooses_no_address_through_another_parser() {
+    let sources = [("a", ""), ("b", " with client .*")].map(|(name, suffix)| {
+        let text = format!(
+            "name: {name}\nselect: {{tags: app}}\nevent: login_failure\n\
+             match: {{message: 'refused (?<user.name>.*) from (?<source.ip>[^ ]+){suffix}'}}\n{SAMPLES}"
+        );
+        build_source(&format!("parsers/{name}.yml"), &text)
+    });
+    let mut parser = create_parser(RulePack::compile(&sources).unwrap().get_parsers());
+    let line = "Jan  8 09:00:00 h app: refused ops from 192.0.2.1";
+    assert_fields(&mut parser, line, json!({"source.ip": "192.0.2.1"}));
+    let fields = parse_fields(&mut parser, &format!("{line} with client x from 10.9.9.9"));
+    assert_ne!(
+        fields.get("source.ip"),
+        Some(&json!("10.9.9.9")),
+        "the client's text chooses the address"
+    );
+}
+
 #[test]
 fn a_more_general_pattern_clears_no_value_of_a_specific_one() {
     let mut parser = build_parser(
@@ -359,6 +381,90 @@ fn a_line_whose_first_word_a_relay_has_made_its_tag_is_the_same_event() {
     }
     let quoted = format!("<14>1 2027-01-08T09:00:00Z web app - - - denied {packet}");
     assert_fields(&mut parser, &quoted, json!({"source.ip": null}));
+}
+
+/// V73, open. rsyslog sends `-` for the tag `/usr/sbin/dropbear`.
+#[test]
+#[should_panic(expected = "the relayed line has no address")]
+fn a_relayed_line_whose_tag_was_a_path_has_its_fields() {
+    let message = "Bad password attempt for 'ops' from 192.0.2.7:4";
+    let mut parser = create_parser(get_builtin_parsers());
+    let direct = format!("<14>Jan  8 09:00:00 gate /usr/sbin/dropbear[7]: {message}");
+    assert_fields(&mut parser, &direct, json!({"source.ip": "192.0.2.7"}));
+    let relayed = format!("<14>1 2027-01-08T09:00:00+00:00 gate - 7 - -  {message}");
+    let fields = parse_fields(&mut parser, &relayed);
+    assert_eq!(
+        fields.get("source.ip"),
+        Some(&json!("192.0.2.7")),
+        "the relayed line has no address"
+    );
+}
+
+/// Returns how many of the `lines` of one stream, each of the client 192.0.2.7, have `value` in `field`.
+fn count_matching_lines(lines: [String; 2], field: &str, value: &str) -> usize {
+    let mut parser = create_parser(get_builtin_parsers());
+    let events = lines.map(|line| parse_fields(&mut parser, &line));
+    assert_eq!(events[1]["source.ip"], "192.0.2.7");
+    (events.iter())
+        .filter(|fields| fields.get(field) == Some(&json!(value)))
+        .count()
+}
+
+/// V57, open.
+#[test]
+#[should_panic(expected = "an FTD connection counts twice")]
+fn the_start_and_the_end_of_an_ftd_connection_are_one_allow() {
+    let lines = [430_002, 430_003].map(|message_id| format!(
+        "Jan  8 09:00:00 gate %FTD-6-{message_id}: ConnectionID: 5, AccessControlRuleAction: Allow, \
+         SrcIP: 192.0.2.7, DstIP: 10.0.0.1, SrcPort: 4000, DstPort: 22, Protocol: tcp"
+    ));
+    let allow_count = count_matching_lines(lines, "event.action", "allow");
+    assert!(allow_count > 0);
+    assert_eq!(allow_count, 1, "an FTD connection counts twice");
+}
+
+/// V57, open.
+#[test]
+#[should_panic(expected = "a Sophos connection counts twice")]
+fn the_start_and_the_stop_of_a_sophos_connection_are_one_allow() {
+    let lines = ["Start", "Stop"].map(|event| format!(
+        "device_name=\"SFW\" timestamp=\"2027-01-08T09:00:00+0000\" log_type=\"Firewall\" log_subtype=\"Allowed\" \
+         src_ip=192.0.2.7 dst_ip=10.0.0.1 src_port=4000 dst_port=22 con_event=\"{event}\" con_id=5"
+    ));
+    let allow_count = count_matching_lines(lines, "event.action", "allow");
+    assert!(allow_count > 0);
+    assert_eq!(allow_count, 1, "a Sophos connection counts twice");
+}
+
+/// Returns the number of failures in a new parser's first login: pam_unix fails, and `success` is in the next batch.
+fn count_failures_of_first_login(success: &str) -> usize {
+    let failure = "auth[4]: pam_unix(dovecot:auth): authentication failure; logname= uid=0 euid=0 tty=dovecot ruser=ops rhost=192.0.2.7";
+    let lines = [failure, success].map(|message| format!("Jan  8 09:00:00 mx {message}"));
+    count_matching_lines(lines, "event.outcome", "failure")
+}
+
+/// V53, open.
+#[test]
+#[should_panic(expected = "the first Dovecot login counts as a failure")]
+fn the_first_dovecot_login_after_a_start_is_no_failure() {
+    let success = "dovecot: imap-login: Login: user=<ops>, rip=192.0.2.7";
+    assert_eq!(
+        count_failures_of_first_login(success),
+        0,
+        "the first Dovecot login counts as a failure"
+    );
+}
+
+/// V91, open.
+#[test]
+#[should_panic(expected = "the first SSSD login counts as a failure")]
+fn the_first_sssd_login_after_a_start_is_no_failure() {
+    let success = "auth[4]: pam_sss(dovecot:auth): authentication success; logname= uid=0 euid=0 tty=dovecot ruser=ops rhost=192.0.2.7 user=ops";
+    assert_eq!(
+        count_failures_of_first_login(success),
+        0,
+        "the first SSSD login counts as a failure"
+    );
 }
 
 #[test]

@@ -80,6 +80,17 @@ fn a_restart_raises_no_episode_that_was_given_up_as_expired() {
     assert_eq!(run_scenario(&scenario).violations, []);
 }
 
+/// V125, open. The cause is not traced, so a change of timing can hide it.
+#[test]
+#[should_panic(expected = "an episode of two vessels is missed")]
+fn an_episode_of_a_full_vessel_and_a_metered_one_raises_an_alert() {
+    let violations = run_scenario(&generate_random(30_120, Feature::list_all())).violations;
+    assert!(
+        violations.is_empty(),
+        "an episode of two vessels is missed: {violations:?}"
+    );
+}
+
 /// An owner with a retention period of 60 s has evidence of a window that ended over 2 minutes earlier.
 #[test]
 fn an_owner_with_a_short_retention_period_breaks_no_promise() {
@@ -89,7 +100,7 @@ fn an_owner_with_a_short_retention_period_breaks_no_promise() {
 
 /// Node 1 has all five events, and the chunk with the first two expires during an outage. Node 2's copies of
 /// those stay, because later events keep its chunk.
-fn check_expired_originals(slow_hosts: &[HostIndex]) {
+fn check_expired_originals(slow_hosts: &[HostIndex], offset_ms: i64) {
     use RuleKind::{Capped, EventCount, Nested, RiskScore, ValueCount, ValueSum};
     let mut scenario = Scenario::new(0, Topology::new(&[1], &[2]));
     scenario.omitted_rules = &[RiskScore, ValueCount, ValueSum, Capped, Nested];
@@ -99,9 +110,7 @@ fn check_expired_originals(slow_hosts: &[HostIndex]) {
         400_000,
         Fault::Cut([1, 2].into(), CutDirection::Both),
     );
-    let step = HostFault::ClockOffset {
-        offset_ms: -1_500_000,
-    };
+    let step = HostFault::ClockOffset { offset_ms };
     for &host in slow_hosts {
         scenario.add_fault(100_000, 360_000, Fault::Host(Target::Host(host), step));
     }
@@ -134,13 +143,22 @@ fn check_expired_originals(slow_hosts: &[HostIndex]) {
 
 #[test]
 fn an_owner_with_a_slow_clock_counts_no_copy_of_an_expired_event() {
-    check_expired_originals(&[0]);
+    check_expired_originals(&[0], -1_500_000);
 }
 
 /// Only the vessel has the right time.
 #[test]
 fn an_owner_whose_peers_are_slow_too_counts_no_copy_of_an_expired_event() {
-    check_expired_originals(&[0, 3]);
+    check_expired_originals(&[0, 3], -1_500_000);
+}
+
+/// N150, open. The vessel returns 390 s after the events.
+#[test]
+#[should_panic(expected = "a copy of an expired event counts")]
+fn a_shore_that_is_slow_by_the_age_of_expired_events_counts_no_copy_of_them() {
+    for offset_ms in [-330_000, -420_000, -600_000, -900_000] {
+        check_expired_originals(&[0, 3], offset_ms);
+    }
 }
 
 /// Host 0 is saturated and gets all events of 60 entities. Two hosts of another port get half of them each, 7 s later.

@@ -56,14 +56,26 @@ fn assert_bounded_work(mut report: Report) {
     assert!(drain_ms < OVERLOAD_MS);
 }
 
-#[test]
-fn a_storm_on_thin_links_repeats_no_work() {
+fn run_storm_on_thin_links() -> Report {
     let mut scenario = build_storm(1);
     for site in 0..SITE_COUNT {
         let fault = Fault::ThinLink { site, kbit_s: 512 };
         scenario.add_fault(STORM_MS, OVERLOAD_MS, fault);
     }
-    assert_bounded_work(run_scenario(&scenario));
+    run_scenario(&scenario)
+}
+
+#[test]
+fn a_storm_on_thin_links_repeats_no_work() {
+    assert_bounded_work(run_storm_on_thin_links());
+}
+
+/// V17, open.
+#[test]
+#[should_panic(expected = "links fail under overload")]
+fn a_storm_on_thin_links_closes_no_link() {
+    let failure_count = run_storm_on_thin_links().counters["link_failures"];
+    assert_eq!(failure_count, 0, "links fail under overload");
 }
 
 #[test]

@@ -239,4 +239,25 @@ mod tests {
             assert_eq!(Parser::default().parse_line(start, 0).err(), Some(expected));
         }
     }
+
+    /// J3, open. Beats acknowledges every event, so a rejected one is lost.
+    #[test]
+    #[should_panic(expected = "an event with 70 levels is rejected")]
+    fn an_oversized_event_with_over_64_levels_keeps_its_other_members() {
+        let is_address_kept = |depth: usize| {
+            let (start, end) = (r#"{"a":"#.repeat(depth), "}".repeat(depth));
+            let text = "x".repeat(MAX_LINE_BYTES);
+            let line = format!(r#"{{"source.ip":"192.0.2.7","a":{start}"{text}"{end}}}"#);
+            let mut shortener = JsonShortener::default();
+            shortener.push_bytes(line.as_bytes());
+            let Ok(output) = shortener.get_output() else {
+                return false;
+            };
+            let mut parser = hmesh_event::Parser::default();
+            let event = parser.parse_line(output, 0);
+            matches!(event, Ok(Some(event)) if event.get("source.ip") == Some("192.0.2.7"))
+        };
+        assert!(is_address_kept(3));
+        assert!(is_address_kept(70), "an event with 70 levels is rejected");
+    }
 }
