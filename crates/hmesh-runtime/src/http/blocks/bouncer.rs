@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -33,21 +34,47 @@ const MAX_BOUNCERS: usize = 1024;
 /// A token's name, a client's address, and its `User-Agent`.
 type BouncerId = (String, IpAddr, Option<HeaderValue>);
 
-/// For each bouncer, the blocks of its last reply, and when it last got all of them.
+/// The ends that a bouncer was sent and that have changed since, each with its value. No record may have them
+/// any more, because a new rule pack derives automatic blocks again.
+type SupersededEnds = BTreeSet<(i64, String)>;
+
+struct BouncerState {
+    /// The blocks of its last reply.
+    view: BlockView,
+    /// When it last got all blocks.
+    repeated_at: Instant,
+    superseded_ends: Arc<Mutex<SupersededEnds>>,
+}
+
+/// What each bouncer has been sent.
 #[derive(Default)]
-pub struct Bouncers(Mutex<HashMap<BouncerId, (BlockView, Instant)>>);
+pub struct Bouncers(Mutex<HashMap<BouncerId, BouncerState>>);
 
 impl Bouncers {
-    /// Records that `id` gets `view`. Returns its former view, and whether it must get all blocks.
-    fn replace_view(&self, id: BouncerId, view: &BlockView) -> (Option<BlockView>, bool) {
-        let mut views = self.0.lock();
-        let (former, repeated_at) = views.remove(&id).unzip();
-        let repeated_at = repeated_at.filter(|time| time.elapsed() < REPEAT_INTERVAL);
-        views.retain(|_, (_, time)| time.elapsed() < 2 * REPEAT_INTERVAL);
-        if views.len() < MAX_BOUNCERS {
-            views.insert(id, (view.clone(), repeated_at.unwrap_or_else(Instant::now)));
+    /// Records that `id` gets `view`. Returns its former view, whether it must get all blocks, and its
+    /// superseded ends.
+    fn replace_view(
+        &self,
+        id: BouncerId,
+        view: &BlockView,
+    ) -> (Option<BlockView>, bool, Arc<Mutex<SupersededEnds>>) {
+        let mut states = self.0.lock();
+        let former = states.remove(&id);
+        let repeated_at = (former.as_ref().map(|state| state.repeated_at))
+            .filter(|time| time.elapsed() < REPEAT_INTERVAL);
+        let (former_view, superseded_ends) =
+            (former.map(|state| (state.view, state.superseded_ends))).unzip();
+        let superseded_ends = superseded_ends.unwrap_or_default();
+        states.retain(|_, state| state.repeated_at.elapsed() < 2 * REPEAT_INTERVAL);
+        if states.len() < MAX_BOUNCERS {
+            let state = BouncerState {
+                view: view.clone(),
+                repeated_at: repeated_at.unwrap_or_else(Instant::now),
+                superseded_ends: superseded_ends.clone(),
+            };
+            states.insert(id, state);
         }
-        (former, repeated_at.is_none())
+        (former_view, repeated_at.is_none(), superseded_ends)
     }
 }
 
@@ -95,6 +122,7 @@ fn list_changes<'a>(
     former: Option<&'a BlockView>,
     view: &'a BlockView,
     is_repeat: bool,
+    superseded_ends: &mut SupersededEnds,
 ) -> Changes<'a> {
     let records = (view.table.records.iter().chain(&view.table.ended_records))
         .filter(|record| record.list.field == FIELD);
@@ -102,17 +130,31 @@ fn list_changes<'a>(
         let times_ms = former.map_or(view.unix_ms, |former| former.unix_ms) + 1..=view.unix_ms;
         times_ms.contains(&end_ms) || times_ms.contains(&(end_ms + TIMEOUT_LAG_MS))
     };
+    // The records also have the ends that were sent before a restart of this process.
     let timed_out_values = BTreeSet::from_iter(
         (records
             .clone()
             .filter(|record| record.expires_at_ms.is_some_and(has_just_passed)))
-        .flat_map(|record| record.list.values.iter().map(String::as_str)),
+        .flat_map(|record| &record.list.values)
+        .chain(
+            (superseded_ends.iter())
+                .filter_map(|(end_ms, value)| has_just_passed(*end_ms).then_some(value)),
+        )
+        .cloned(),
     );
+    superseded_ends.retain(|(end_ms, value)| {
+        end_ms + TIMEOUT_LAG_MS > view.unix_ms
+            && view.table.find_block(FIELD, value, view.unix_ms).is_some()
+    });
     let new = (view.table.iter_blocks(FIELD, view.unix_ms)).filter(|(value, record)| {
-        let sent = former.and_then(|former| former.table.find_block(FIELD, value, former.unix_ms));
-        is_repeat
-            || timed_out_values.contains(value)
-            || sent.is_none_or(|sent| sent.expires_at_ms != record.expires_at_ms)
+        let sent_end_ms = former
+            .and_then(|former| former.table.find_block(FIELD, value, former.unix_ms))
+            .and_then(|sent| sent.expires_at_ms);
+        let is_changed = sent_end_ms != record.expires_at_ms;
+        if is_changed && let Some(end_ms) = sent_end_ms {
+            superseded_ends.insert((end_ms, (*value).to_owned()));
+        }
+        is_repeat || is_changed || timed_out_values.contains(*value)
     });
     let sent = (former.into_iter())
         .flat_map(|former| former.table.iter_blocks(FIELD, former.unix_ms))
@@ -145,10 +187,18 @@ pub async fn stream_decisions(
 ) -> Result<Response, ApiError> {
     let view = blocks.load_view().await?;
     let id = (name, address, headers.get(header::USER_AGENT).cloned());
-    let (former, is_repeat) = blocks.bouncers.replace_view(id, &view);
+    let (former, is_repeat, superseded_ends) = blocks.bouncers.replace_view(id, &view);
     let is_repeat = is_repeat || parameters.get_optional("startup") == Some("true");
-    run_blocking(move || Json(list_changes(former.as_ref(), &view, is_repeat)).into_response())
-        .await
+    run_blocking(move || {
+        let changes = list_changes(
+            former.as_ref(),
+            &view,
+            is_repeat,
+            &mut superseded_ends.lock(),
+        );
+        Json(changes).into_response()
+    })
+    .await
 }
 
 /// Answers a bouncer that asks about each client. Such a bouncer expects `null` for no decision.
@@ -169,4 +219,64 @@ pub async fn find_decisions(
         Some(build_decision(value, Some(record), unix_ms))
     }));
     Ok(Json(Some(decisions).filter(|decisions| !decisions.is_empty())).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use hmesh_correlate::RuleSet;
+    use hmesh_proto::{BlockList, BlockSnapshot, BlockTable};
+
+    use super::*;
+
+    /// Returns a view at `unix_ms` whose only record blocks one address until `end_ms`.
+    fn build_view(rules: &Arc<RuleSet>, end_ms: i64, unix_ms: i64) -> BlockView {
+        let record = BlockRecord {
+            id: 1,
+            list: BlockList::new(FIELD, ["203.0.113.9"]).unwrap(),
+            created_by: String::new(),
+            issued_at_ms: 0,
+            expires_at_ms: Some(end_ms),
+            site_names: Vec::new(),
+            alert: None,
+            copies: Vec::new(),
+        };
+        let snapshot = BlockSnapshot {
+            version: 0,
+            records: vec![Arc::new(record)],
+            ended_records: Vec::new(),
+            lifted_addresses: Vec::new(),
+            response_ends: Vec::new(),
+            site_name: "port".to_owned(),
+            rules: rules.clone(),
+            fleet_addresses: BTreeSet::new(),
+            annotations: Vec::new(),
+        };
+        let table = Arc::new(BlockTable::new(snapshot, |_| false));
+        BlockView { table, unix_ms }
+    }
+
+    #[test]
+    fn a_block_is_sent_again_after_a_former_end_that_no_record_has() {
+        let rules = Arc::new(RuleSet::compile(&hmesh_rules::get_default_sources()).unwrap());
+        let bouncers = Bouncers::default();
+        let id: BouncerId = ("firewall".to_owned(), [192, 0, 2, 1].into(), None);
+        for (end_ms, unix_ms, new_count, superseded_count) in [
+            (30_000, 0, 1, 0),
+            (900_000, 10_000, 1, 1),
+            (900_000, 29_000, 0, 1),
+            (900_000, 31_000, 1, 1),
+            (900_000, 32_000, 0, 1),
+            (900_000, 34_000, 1, 0),
+            (900_000, 40_000, 0, 0),
+        ] {
+            let view = build_view(&rules, end_ms, unix_ms);
+            let (former, is_repeat, ends) = bouncers.replace_view(id.clone(), &view);
+            let changes = list_changes(former.as_ref(), &view, is_repeat, &mut ends.lock());
+            assert_eq!(
+                (changes.new.len(), changes.deleted.len(), ends.lock().len()),
+                (new_count, 0, superseded_count),
+                "at {unix_ms} ms"
+            );
+        }
+    }
 }
