@@ -31,6 +31,21 @@ fn resembles_address(word: &str) -> bool {
     consists_of(char::is_ascii_digit, '.') || consists_of(char::is_ascii_hexdigit, ':')
 }
 
+/// Whether `value` is a MAC address or a key's fingerprint, such as `00:1a:2b:3c:4d:5e` or `0011.2233.4455`.
+fn is_hex_identifier(value: &str) -> bool {
+    let count_groups = |separator, digit_count| {
+        value.split(separator).try_fold(0, |count, group: &str| {
+            let is_hex = group.bytes().all(|byte| byte.is_ascii_hexdigit());
+            (is_hex && group.len() == digit_count).then_some(count + 1)
+        })
+    };
+    count_groups(':', 2) >= Some(6) || count_groups('.', 4) == Some(3)
+}
+
+fn is_address_or_network(text: &str) -> bool {
+    text.parse::<IpAddr>().is_ok() || text.parse::<IpNet>().is_ok()
+}
+
 /// Returns why `value` would exempt less than its author expects. A value is compared as a whole.
 fn find_exemption_error(value: &str) -> Option<&'static str> {
     let is_separator = |letter: char| !letter.is_alphanumeric() && !".:".contains(letter);
@@ -42,13 +57,15 @@ fn find_exemption_error(value: &str) -> Option<&'static str> {
                 .strip_suffix(".x")
                 .is_none_or(|prefix| format!("{prefix}.0").parse::<Ipv4Addr>().is_err())
     });
-    if value.parse::<IpAddr>().is_ok() || value.parse::<IpNet>().is_ok() {
+    // A name may contain an address, as `root@192.0.2.1` does.
+    let starts_with_address = (value.split(is_separator).find(|word| !word.is_empty()))
+        .is_some_and(|word| resembles_address(word.trim_end_matches(".x")));
+    let lists_address = (value.split([' ', '\t', ',', ';'])).any(is_address_or_network);
+    if is_address_or_network(value) || is_hex_identifier(value) {
         None
     } else if value.contains('*') {
         Some("has a wildcard; write a network such as 192.0.2.0/24, or each name")
-    } else if !is_host_name
-        && (value.split(is_separator)).any(|word| resembles_address(word.trim_end_matches(".x")))
-    {
+    } else if !is_host_name && (starts_with_address || lists_address) {
         Some("is not one address or one network such as 192.0.2.0/24")
     } else if value
         .split_whitespace()

@@ -452,6 +452,9 @@ fn a_line_of_never_block_that_cannot_work_is_refused_unless_it_is_published() {
         "2001:db8:::1",
         "*.example.com",
         "root # the administrator",
+        "gateway 192.0.2.1",
+        "gateway,192.0.2.0/24",
+        "00:1a:2b:3c:4d:5e 00:1a:2b:3c:4d:5f",
     ] {
         let error = RulePack::compile(&build_sources(line)).expect_err(line);
         assert!(error.to_string().contains("never_block.txt:2"), "{error}");
@@ -465,6 +468,11 @@ fn a_line_of_never_block_that_cannot_work_is_refused_unless_it_is_published() {
         "kim@example.com",
         "1.2.0.192.in-addr.arpa",
         "192.0.2.1-static.example.com",
+        "00:1a:2b:3c:4d:5e",
+        "0011.2233.4455",
+        "16:27:ac:a5:76:28:2d:36:63:1b:56:4d:eb:df:a6:48",
+        "root@10.1.2.3",
+        "curl/8.5.0",
     ] {
         assert!(RulePack::compile(&build_sources(line)).is_ok(), "{line}");
     }
