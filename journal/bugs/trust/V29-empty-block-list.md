@@ -1,9 +1,10 @@
 # V29: shore nodes with empty disks serve an empty block list
 - Class: L
-- State: fixed
+- State: partly fixed
 - Found by: an independent test on real processes
 - Test: `crates/hmesh-proto/src/tests/responses.rs`: `shore_nodes_with_empty_disks_serve_no_list_until_they_reach_a_complete_peer`, `a_new_fleet_serves_its_list_once_every_shore_site_has_turned_out_empty`
 - Cost: a new fleet answers 503 until most nodes of every configured shore site run. One appended message, `BlocksAwaited`
+- Remaining: V118
 
 Two wiped nodes that reached only each other answered 200 with an empty list, so firewalls dropped every block.
 

@@ -804,3 +804,26 @@ fn a_block_outlasts_the_revocation_of_its_decider() {
         assert_eq!(list_blocked(&mut fleet, host).len(), 12, "host {host}");
     }
 }
+
+/// V118, open: see journal/bugs/trust/V118-wiped-first-port-serves-empty-list.md.
+#[test]
+#[should_panic(expected = "the wiped port serves an empty list")]
+fn a_wiped_port_that_lists_no_other_site_serves_no_list_while_it_is_isolated() {
+    let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2)]);
+    publish_rules(&mut fleet, &[format_rule("guess", RESPOND, "failure", 2)]);
+    submit_failures(&mut fleet, &[2, 3], ATTACKER);
+    fleet.run_for(TIMELY_MS);
+    assert_blocked_everywhere(&mut fleet, &[ATTACKER]);
+    fleet.network.isolated = [0, 1].into();
+    (0..2).for_each(|host| fleet.stop_host(host));
+    for host in 0..2 {
+        fleet.hosts[host].storage = Default::default();
+        (fleet.hosts[host].config.sites).retain(|site| site.name == "port-a");
+        fleet.restart_host(host);
+    }
+    fleet.run_for(REPAIR_MS);
+    assert!(
+        !fleet.get_mesh(0).has_automatic_blocks(),
+        "the wiped port serves an empty list"
+    );
+}
