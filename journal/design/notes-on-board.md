@@ -43,7 +43,7 @@ A reopening depends on alerts and events that the vessel lacks (V103). Whenever 
 | store each change of the derived state, dated now | a refill passes through wrong states, and each would override the crew's close |
 | **a `set_state` by `hmesh`, 1 ms after the last state, with the times of the last state and mute as its `basis`** | it is not withdrawn if the console closes the incident again without a newer state or mute |
 
-The payload is a function of the store, so two consoles and a restart share nothing twice. A vessel applies it until a later state or mute, and release 0.3.3 as a plain change of state.
+The payload is a function of the store, so two consoles and a restart share nothing twice. A vessel applies it until a later state, or a later mute that may affect the reopening (V123), and release 0.3.3 as a plain change of state.
 
 The convergence test found that concurrent actions with the same time were ordered by id, which differs between copies. They are now ordered by their effect.
 

@@ -99,7 +99,7 @@ pub enum Action {
         alert_ids: BTreeSet<String>,
     },
     /// On a vessel: a console has derived `state` and the `reason` of a reopening from `basis`. It holds until
-    /// a later state or mute.
+    /// a later state, or a later mute that may affect the reopening.
     InheritState {
         state: IncidentState,
         reason: Option<String>,

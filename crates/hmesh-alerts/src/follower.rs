@@ -223,15 +223,7 @@ pub async fn update_incidents(
             for (id, answers) in batch {
                 if let Some(incident) = incidents::find_incident(transaction, id)? {
                     ids.push(incident.id);
-                    incident_updates::update_incident(transaction, &incident, |incident| {
-                        for (site, evidence) in answers {
-                            incident.add_successes(&site, &evidence, &rules);
-                            incident.add_evidence(&site, evidence);
-                        }
-                        for rule in rules.rules() {
-                            incident.add_original_names(rule.definition());
-                        }
-                    })?;
+                    incident_updates::add_site_evidence(transaction, &incident, answers, &rules)?;
                 }
             }
             Ok(ids)

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use hmesh_api::SiteEvidence;
+use hmesh_correlate::RuleSet;
 use rusqlite::{Connection, Result, params};
 
 use super::columns::{Document, Json};
@@ -124,6 +126,27 @@ pub fn update_incident(
         ])?;
     search::remove_from_index(connection, stored)?;
     search::add_to_index(connection, &incident)
+}
+
+/// Adds to `stored` what each site of `answers` holds in its evidence window.
+pub fn add_site_evidence(
+    connection: &Connection,
+    stored: &Incident,
+    answers: impl IntoIterator<Item = (String, SiteEvidence)>,
+    rules: &RuleSet,
+) -> Result<()> {
+    let mut updated = stored.clone();
+    for (site, evidence) in answers {
+        updated.add_successes(&site, &evidence, rules);
+        updated.add_evidence(&site, evidence);
+    }
+    if updated.successes != stored.successes {
+        triage::backdate_successes(connection, &mut updated, rules)?;
+    }
+    for rule in rules.rules() {
+        updated.add_original_names(rule.definition());
+    }
+    update_incident(connection, stored, |incident| *incident = updated)
 }
 
 /// Derives the triage state of the incidents that hold the alerts with `sequences`, once each. That reads

@@ -78,6 +78,19 @@ pub fn insert_update(
     annotation: &Annotation,
 ) -> Result<()> {
     let title = match &annotation.action {
+        // This part of a close only continues its list of successes.
+        Action::SetState {
+            scope: Some(scope), ..
+        } if scope
+            .successes
+            .as_ref()
+            .is_some_and(|successes| !successes.is_empty())
+            && scope.alert_ids.is_empty()
+            && scope.sites.is_empty()
+            && scope.detection_rules.is_empty() =>
+        {
+            return Ok(());
+        }
         Action::SetState { .. } => "State changed",
         Action::Assign { .. } => "Assignee changed",
         Action::AddNote { .. } => "Note added",

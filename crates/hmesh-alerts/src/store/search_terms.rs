@@ -47,10 +47,19 @@ fn get_common_prefix(network: IpNet) -> String {
 
 /// Returns one term for each word of `search`.
 pub fn parse_search(search: &str) -> Vec<SearchTerm> {
-    let search = refang_text(trim_invisible(search));
+    let pasted_search = trim_invisible(search);
+    let search = refang_text(pasted_search);
     let phrase = remove_quotes(&search).filter(|inner| inner.contains(char::is_whitespace));
     let words = split_words(phrase.unwrap_or(&search));
-    words.map(SearchTerm::from_word).collect()
+    let parse_word = |word: &str| {
+        let mut term = SearchTerm::from_word(word);
+        // A URL or a defanged name is a foreign indicator, whose first label is no host of the fleet.
+        if word.contains('/') || !pasted_search.contains(word) {
+            term.host = None;
+        }
+        term
+    };
+    words.map(parse_word).collect()
 }
 
 impl SearchTerm {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use hmesh_correlate::RuleSet;
 use hmesh_verdict::alert::{Alert, Timestamp};
 use rusqlite::{Connection, Result};
 
@@ -16,6 +17,8 @@ use crate::incident::{
 
 /// Bounds the size of an annotation, which must fit one log entry.
 const MAX_SCOPE_LIST_LENGTH: usize = 32;
+/// The start of the only `reopen_reason` that a later mute can undo.
+const ENDED_MUTE_REASON: &str = "events after the end of the mute";
 
 /// Returns the latest open or acknowledged state that no later close has ended. A close ends the
 /// states of its alerts, and of those that earlier closes had together with them, but not the state of
@@ -67,11 +70,30 @@ fn merge_scopes(annotations: &[Annotation]) -> CloseScope {
     merged
 }
 
-/// Returns the newest state and reason that a console has derived, unless a state or a mute follows its basis.
+/// Whether `mutes` cover an alert of `incident` that is outside `scope`.
+fn has_unclosed_muted_alert(
+    connection: &Connection,
+    incident: &Incident,
+    scope: &CloseScope,
+    mutes: &[Annotation],
+) -> Result<bool> {
+    let mut select = connection.prepare_cached(SELECT_ALERTS)?;
+    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
+        let stored = stored?;
+        if !scope.alert_ids.contains(&stored.alert.id) && is_episode_muted(mutes, &stored) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the newest state and reason that a console has derived, unless a state follows its basis, or a mute
+/// that may affect the reopening. No basis includes a crew's mutes.
 fn find_inherited_state(
     connection: &Connection,
     incident: &Incident,
     annotations: &[Annotation],
+    scope: &CloseScope,
 ) -> Result<Option<(IncidentState, Option<String>)>> {
     let inherited = annotations
         .iter()
@@ -88,8 +110,10 @@ fn find_inherited_state(
     };
     let mutes = list_entity_mutes(connection, &incident.entity)?;
     let current = StateBasis::from_annotations(annotations, &mutes);
-    let is_current = current.last_state_time <= basis.last_state_time
-        && current.last_mute_time <= basis.last_mute_time;
+    let is_undone_by_mute = current.last_mute_time > basis.last_mute_time
+        && ((reason.as_ref()).is_some_and(|reason| reason.starts_with(ENDED_MUTE_REASON))
+            || has_unclosed_muted_alert(connection, incident, scope, &mutes)?);
+    let is_current = current.last_state_time <= basis.last_state_time && !is_undone_by_mute;
     Ok(is_current.then(|| (state, reason.clone())))
 }
 
@@ -106,7 +130,7 @@ pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Re
     let mut recorded_reasons = BTreeSet::new();
     incident.assignee = None;
     let unclosed_state = find_unclosed_state(&annotations);
-    let inherited_state = find_inherited_state(connection, incident, &annotations)?;
+    let inherited_state = find_inherited_state(connection, incident, &annotations, &scope)?;
     for annotation in annotations {
         match annotation.action {
             Action::SetState { state, reason, .. } => {
@@ -161,6 +185,27 @@ pub fn has_flagged_alert(
         }
     }
     Ok(false)
+}
+
+/// Lowers the time of each success of `incident` to that in its alerts' evidence. A site may describe only
+/// the newest events, and a close of release 0.3.3 covers a success by its time.
+pub fn backdate_successes(
+    connection: &Connection,
+    incident: &mut Incident,
+    rules: &RuleSet,
+) -> Result<()> {
+    let mut select = connection.prepare_cached(SELECT_ALERTS)?;
+    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
+        for item in stored?.alert.evidence {
+            if !(item.list_matches().iter()).any(|item| rules.pack().is_success_rule(&item.rule)) {
+                continue;
+            }
+            for (target, _) in list_targets(&item.site, &item.host, &item.fields) {
+                (incident.successes.entry(target)).and_modify(|time| *time = item.time.min(*time));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// What an incident was last closed by: a user, or a mute that has ended.
@@ -226,7 +271,7 @@ pub fn find_last_alert_time(connection: &Connection, incident: &Incident) -> Res
 
 fn describe_ended_mute(mutes: &[Annotation], alert: &Alert, incident: &Incident) -> Option<String> {
     find_outlasted_end(mutes, alert, incident)
-        .map(|_| format!("events after the end of the mute of rule {}", alert.rule))
+        .map(|_| format!("{ENDED_MUTE_REASON} of rule {}", alert.rule))
 }
 
 /// Sets the state of `incident`, which no user has chosen.

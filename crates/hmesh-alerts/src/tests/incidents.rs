@@ -325,6 +325,8 @@ async fn the_search_recognises_pasted_values() {
         ("jon.doe@corp.example", &[4]),
         ("jon.doe", &[4]),
         ("Crane-2.port.example", &[3]),
+        ("crane-2.evil[.]example", &[]),
+        ("https://crane-2.evil.example/login", &[]),
     ] {
         let text = String::from_iter(url::form_urlencoded::byte_serialize(text.as_bytes()));
         let sequences = server.list_first_sequences(&format!("search={text}")).await;
@@ -375,4 +377,21 @@ fn another_rule_of_an_alerts_own_events_is_no_new_activity() {
         assert!(incident.detection_rules.contains("other"));
         assert_eq!(incident.scope_revision, expected_revision);
     }
+}
+
+/// V134, open: see journal/bugs/console/V134-foreign-domain-finds-own-host.md.
+#[tokio::test]
+#[should_panic(expected = "a foreign domain matches the fleet's host")]
+async fn the_search_for_a_foreign_domain_finds_no_host_by_its_first_label() {
+    let (_directory, server) = TestServer::start_console().await;
+    let mut alert = build_alert("a", 1);
+    alert.evidence[0].host = Some("mail".to_owned());
+    submit_alert(&server.store, 0, alert);
+    let sequences = server
+        .list_first_sequences("search=mail.evil.example")
+        .await;
+    assert!(
+        sequences.is_empty(),
+        "a foreign domain matches the fleet's host"
+    );
 }

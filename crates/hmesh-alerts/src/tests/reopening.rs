@@ -43,10 +43,12 @@ async fn add_event(
         std::sync::LazyLock::new(|| RuleSet::compile(&hmesh_rules::get_default_sources()).unwrap());
     let update = server.store.write(move |transaction| {
         let incident = incidents::find_incident_by_sequence(transaction, sequence)?.unwrap();
-        incident_updates::update_incident(transaction, &incident, |incident| {
-            incident.add_successes(site, &evidence, &RULES);
-            incident.add_evidence(site, evidence);
-        })
+        incident_updates::add_site_evidence(
+            transaction,
+            &incident,
+            [(site.to_owned(), evidence)],
+            &RULES,
+        )
     });
     update.await.unwrap();
 }
@@ -182,10 +184,8 @@ async fn a_success_against_an_account_or_host_that_a_close_did_not_cover_reopens
     }
 }
 
-#[tokio::test]
-async fn a_close_of_an_earlier_release_covers_the_successes_before_it() {
-    let (_directory, server) = TestServer::start_console().await;
-    let (alert, closed_ms) = (build_alert("a", 1), TIMESPAN_MS + 5000);
+/// Stores `alert`, and a close of its incident as release 0.3.3 writes it.
+async fn insert_legacy_close(server: &TestServer, alert: Alert, closed_ms: i64) {
     let close = json!({
         "alert_id": alert.id, "time": Timestamp(closed_ms), "user": "kim", "action": "set_state",
         "state": "closed", "reason": null,
@@ -198,6 +198,77 @@ async fn a_close_of_an_earlier_release_covers_the_successes_before_it() {
         annotation_updates::insert_annotation(transaction, close.to_string().as_bytes(), true)
     });
     insertion.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_close_of_an_earlier_release_covers_a_success_of_its_alert_that_no_site_describes() {
+    for (rule, expected) in [(SUCCESS, &[][..]), (FAILURE, &[1])] {
+        let (_directory, server) = TestServer::start_console().await;
+        let (mut alert, closed_ms) = (build_alert("a", 1), TIMESPAN_MS + 5000);
+        let item = &mut alert.evidence[0];
+        (item.rule, item.host) = (rule.to_owned(), Some("gate".to_owned()));
+        item.fields.insert("user.name".to_owned(), "ops".to_owned());
+        insert_legacy_close(&server, alert, closed_ms).await;
+        add_event(
+            &server,
+            1,
+            (SUCCESS, closed_ms + 1),
+            ["port-01", "gate", "ops"],
+        )
+        .await;
+        assert_eq!(server.list_first_sequences("state=open").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_close_of_an_incident_with_many_successes_is_one_update() {
+    let (_directory, server) = TestServer::start_console().await;
+    submit_alert(&server.store, 0, build_alert("a", 1));
+    let update = server.store.write(|transaction| {
+        let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
+        incident_updates::update_incident(transaction, &incident, |incident| {
+            let successes = (0..70).map(|index| (format!("account {index}"), Timestamp(0)));
+            incident.successes.extend(successes);
+        })
+    });
+    update.await.unwrap();
+    assert_eq!(server.put_state(1, "closed", 1).await, 200);
+    let report_count = server.store.read(|connection| {
+        connection.query_row("SELECT count(*) FROM reports", [], |row| {
+            row.get::<_, i64>(0)
+        })
+    });
+    assert_eq!(report_count.await.unwrap(), 1);
+}
+
+/// V132, open: see journal/bugs/console/V132-second-mute-hides-a-break-in.md.
+#[tokio::test]
+#[should_panic(expected = "the login between the mutes is hidden")]
+async fn an_event_between_two_mutes_opens_the_muted_incident() {
+    let (_directory, server) = TestServer::start_console().await;
+    let end_ms = 5 * TIMESPAN_MS + 60_000;
+    insert_mute(&server, 0, Some(end_ms)).await;
+    submit_alert(&server.store, 0, build_alert("a", 5));
+    insert_mute(&server, end_ms + 2000, Some(DAY_MS)).await;
+    add_event(
+        &server,
+        1,
+        (SUCCESS, end_ms + 1000),
+        ["port-01", "gate", "root"],
+    )
+    .await;
+    assert_eq!(
+        server.list_first_sequences("state=open").await,
+        [1],
+        "the login between the mutes is hidden"
+    );
+}
+
+#[tokio::test]
+async fn a_close_of_an_earlier_release_covers_the_successes_before_it() {
+    let (_directory, server) = TestServer::start_console().await;
+    let closed_ms = TIMESPAN_MS + 5000;
+    insert_legacy_close(&server, build_alert("a", 1), closed_ms).await;
     for time_ms in [closed_ms - 1, closed_ms + 1] {
         add_event(&server, 1, (SUCCESS, time_ms), ["port-01", "gate", "ops"]).await;
         assert_eq!(get_reopen_reason(&server, 1).await, Value::Null);
@@ -394,4 +465,27 @@ async fn a_stale_close_is_refused_although_two_stores_have_the_same_last_sequenc
     let last_sequence = seen["last_sequence"].as_i64().unwrap();
     let status = second.put_state(1, "closed", last_sequence).await;
     assert_eq!(status, 409, "the stale close hides an unseen alert");
+}
+
+/// V135, open: see journal/bugs/console/V135-guarded-close-covers-a-late-login.md.
+#[tokio::test]
+#[should_panic(expected = "the close covers an unseen login")]
+async fn a_guarded_close_refuses_a_late_success_against_a_host_that_had_only_failures() {
+    let (_directory, server) = TestServer::start_console().await;
+    submit_alert(&server.store, 0, build_alert("a", 1));
+    let target = ["port-01", "crane", "ops"];
+    add_event(
+        &server,
+        1,
+        (SUCCESS, TIMESPAN_MS),
+        ["port-01", "gate", "ops"],
+    )
+    .await;
+    add_event(&server, 1, (FAILURE, TIMESPAN_MS), target).await;
+    let seen = server.get_incident(1).await["incident"].take();
+    add_event(&server, 1, (SUCCESS, TIMESPAN_MS + 1000), target).await;
+    let seen = json!({"id": seen["id"], "scope_revision": seen["scope_revision"]});
+    let reply = annotate(&server, "close", json!({"incidents": [seen]})).await;
+    let refused_count = reply["refused"].as_array().unwrap().len();
+    assert_eq!(refused_count, 1, "the close covers an unseen login");
 }

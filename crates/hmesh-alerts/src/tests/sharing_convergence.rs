@@ -573,3 +573,28 @@ async fn a_reopening_ends_on_board_when_an_earlier_verdict_mutes_its_alert_ashor
         "the reopening is not withdrawn on board"
     );
 }
+
+#[tokio::test]
+async fn a_crew_s_mute_prevents_a_reopening_on_board_only_if_it_covers_an_alert() {
+    for (duration_ms, site_index, expected) in [
+        (20_000, PORT, IncidentState::Open),
+        (TIMESPAN_MS, VESSEL, IncidentState::Closed),
+    ] {
+        let mut fleet = Fleet::new();
+        fleet.add_alert(0, VESSEL).await;
+        let incident = fleet.list_incidents(VESSEL).await.remove(0);
+        let mute = build_mute(&incident, Some(fleet.clock_ms + duration_ms));
+        fleet.annotate_incident(VESSEL, incident, mute).await;
+        fleet
+            .annotate_ashore(build_state(IncidentState::Closed))
+            .await;
+        fleet.add_alert(1, site_index).await;
+        fleet.share_everything().await;
+        assert_eq!(fleet.list_states(CONSOLE).await, [IncidentState::Open]);
+        assert_eq!(fleet.list_states(VESSEL).await, [expected]);
+        let incident = fleet.list_incidents(VESSEL).await.remove(0);
+        let unmute = build_mute(&incident, None);
+        fleet.annotate_incident(VESSEL, incident, unmute).await;
+        assert_eq!(fleet.list_states(VESSEL).await, [expected]);
+    }
+}
