@@ -2,7 +2,7 @@
 - Class: W
 - State: open
 - Found by: an independent test on real processes, during the work on 0.3.4. Release 0.3.3 has it too
-- Test: none
+- Test: expected to fail: `crates/hmesh-proto/src/tests/completeness.rs`: `a_wiped_seed_that_meets_no_member_claims_no_complete_score`
 - Cost: none, since nothing has changed
 - Remaining: the node's scores and the console's lookups claim completeness until the members return
 - Workaround: list all nodes of the site in `mesh.peers`

@@ -127,6 +127,27 @@ fn a_stale_or_emptied_archive_that_starts_first_claims_no_complete_answer() {
     }
 }
 
+/// V138, open. The other nodes list only the first in `mesh.peers`, and it lists none of them.
+#[test]
+#[should_panic(expected = "the wiped seed claims a complete score")]
+fn a_wiped_seed_that_meets_no_member_claims_no_complete_score() {
+    let (mut fleet, key) = (
+        Fleet::create(&[("port", 4)]),
+        build_key(LARGE_RULE, "target"),
+    );
+    (fleet.hosts.iter_mut()).for_each(|host| host.config.peers.truncate(1));
+    fleet.start_hosts();
+    fleet.submit_events(1, &key, 0..4);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(get_complete_score(&mut fleet, 0, &key), Some(4.0));
+    (1..4).for_each(|host| fleet.stop_host(host));
+    wipe_hosts(&mut fleet, 0..1);
+    fleet.restart_host(0);
+    fleet.run_for(REPAIR_MS);
+    let score = get_complete_score(&mut fleet, 0, &key);
+    assert_eq!(score, None, "the wiped seed claims a complete score");
+}
+
 #[test]
 fn an_emptied_shore_site_is_complete_only_after_its_mirrors_have_answered() {
     let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 3)]);
