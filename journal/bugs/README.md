@@ -1,6 +1,6 @@
 # Bugs
 
-Each file has a bug's cause, its tests and the cost of its fix. The [known issues](../../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
+Each file has a bug's cause, its tests and the cost of its fix. The [known issues](../../README.md#known-issues) say what a user still sees of the open and partly fixed ones.
 
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
