@@ -323,7 +323,8 @@ pub struct SiteEvidence {
     pub nodes: BTreeSet<String>,
     /// The newest events, the newest first.
     pub events: Vec<DescribedEvent>,
-    /// Other events, each of which is a success, or differs from all newer ones in its node, host or counted value.
+    /// Other events, each of which differs from all newer ones in its node, host or counted value, or is
+    /// the newest success of its host and account.
     pub samples: Vec<DescribedEvent>,
     /// The facts that were read, and their marks.
     pub facts: Vec<Fact>,

@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: an independent test of 0.3.3
 - Test: `a_success_against_an_account_or_host_that_a_close_did_not_cover_reopens_the_incident`, `a_bulk_close_refuses_an_incident_that_has_gained_a_site_or_success`, `a_close_of_an_earlier_release_covers_the_successes_before_it`
-- Cost: an incident stores up to 1,024 accounts and hosts, and a close lists them. A site describes up to 256 successes of an entity, where it described one for each host
+- Cost: an incident stores up to 1,024 accounts and hosts, and a close lists them
 
 A close recorded only sites and detection rules, so a second successful login looked like the first. Its guard compared only the last alert.
 

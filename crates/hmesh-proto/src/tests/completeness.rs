@@ -27,7 +27,7 @@ fn get_complete_count(fleet: &mut Fleet, host: HostIndex, site: &str, key: &Key)
     }
 }
 
-fn run_lookup(
+pub(super) fn run_lookup(
     fleet: &mut Fleet,
     host: HostIndex,
     site: &str,

@@ -63,6 +63,7 @@ mod small_servers;
 mod split_sites;
 mod standbys;
 mod storms;
+mod success_samples;
 mod summaries;
 mod thinning_passes;
 mod tree;

@@ -94,6 +94,9 @@ pub struct EvidenceJob {
     patterns: BTreeSet<u64>,
     samples: BTreeMap<Position, LineKey>,
     sample_counts_by_rule: BTreeMap<String, usize>,
+    /// The hashes of the host and account of each sampled success. These samples have their own limit.
+    success_targets: BTreeSet<u64>,
+    read_successes: BTreeSet<Position>,
     described_bytes: usize,
     evidence: SiteEvidence,
 }
@@ -130,6 +133,8 @@ impl EvidenceJob {
             patterns: BTreeSet::new(),
             samples: BTreeMap::new(),
             sample_counts_by_rule: BTreeMap::new(),
+            success_targets: BTreeSet::new(),
+            read_successes: BTreeSet::new(),
             described_bytes: 0,
             evidence: SiteEvidence {
                 is_partial,
@@ -271,16 +276,19 @@ impl EvidenceJob {
             .or_insert(key.time_ms);
         *last_ms = key.time_ms.max(*last_ms);
         self.evidence.is_partial |= position.log.stream == Stream::Flood;
-        // No fact shows the account of a login, so each gets a sample.
-        let is_success = context.rules.pack().is_success_rule(&detection_rule);
+        if !self.lookup.returns_facts && context.rules.pack().is_success_rule(&detection_rule) {
+            self.sample_success(context, position, key);
+        }
         let sample_count = self
             .sample_counts_by_rule
             .entry(detection_rule)
             .or_default();
-        if self.samples.len() < MAX_SAMPLES || *sample_count < MIN_SAMPLES_PER_RULE {
+        if self.samples.len() < MAX_SAMPLES + self.success_targets.len()
+            || *sample_count < MIN_SAMPLES_PER_RULE
+        {
             let pattern = hmesh_correlate::Contribution {
                 time_ms: 0,
-                fingerprint: u32::from(is_success) * contribution.fingerprint,
+                fingerprint: 0,
                 key: Key::default(),
                 ..contribution.clone()
             };
@@ -293,6 +301,27 @@ impl EvidenceJob {
             }
         }
         self.evidence.facts.push(fact);
+    }
+
+    /// Samples the success at `position` unless a newer one has its host and account. No fact shows the account.
+    fn sample_success(&mut self, context: &mut Context, position: Position, key: LineKey) {
+        if self.success_targets.len() >= MAX_SAMPLES || !self.read_successes.insert(position) {
+            return;
+        }
+        let entry = context.logs.read_entry(position);
+        if let Some(observation) = entry.and_then(|entry| hmesh_log::decode_observation(&entry)) {
+            let mut accounts = context.rules.describe_fields(&observation);
+            accounts.retain(|(field, _)| field == "user.name");
+            let host = observation.host.map(|host| host.to_string());
+            if self
+                .success_targets
+                .insert(crate::encoding::compute_hash(&(host, accounts)))
+            {
+                self.samples.insert(position, key);
+                let origin = context.logs.get_origin(position.log);
+                (self.evidence.nodes).extend(origin.map(|origin| origin.name.clone()));
+            }
+        }
     }
 
     /// An entry of format version 1 has no host and no fields.
