@@ -489,3 +489,17 @@ async fn a_guarded_close_refuses_a_late_success_against_a_host_that_had_only_fai
     let refused_count = reply["refused"].as_array().unwrap().len();
     assert_eq!(refused_count, 1, "the close covers an unseen login");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the muted alert is sent")]
+async fn an_event_during_a_mute_is_muted_although_its_decider_is_slow() {
+    let (_directory, server) = TestServer::start_console().await;
+    insert_mute(&server, TIMESPAN_MS, Some(DAY_MS)).await;
+    let alert = Alert {
+        detected_at: Timestamp(TIMESPAN_MS - 20_000),
+        ..build_alert("a", 1)
+    };
+    submit_alert(&server.store, 0, alert);
+    let sequences = list_forwarded(&server).await;
+    assert!(sequences.is_empty(), "the muted alert is sent");
+}

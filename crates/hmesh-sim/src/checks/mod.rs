@@ -116,12 +116,11 @@ impl Run<'_> {
         iter_first_appearances(&self.history.findings)
     }
 
-    /// Returns the decider, and the last true time at which its clock showed `detected_at`. A decider whose
-    /// clock is behind those of its peers uses one of theirs.
+    /// Returns the decider, and the last true time at which its clock showed `detected_at`.
     fn find_decision(&self, served: &ServedAlert) -> Option<(HostIndex, i64)> {
         let decider = self.topology.find_host(&served.alert.detected_by)?;
         let timeline = &self.history.timeline;
-        let own_time_ms = timeline.0.iter().rev().find_map(|period| {
+        timeline.0.iter().rev().find_map(|period| {
             let offset_ms = period.hosts[decider].clock_offset_ms;
             let time_ms = served.alert.detected_at.0 - EPOCH_MS - offset_ms;
             let end_ms = timeline.find_end_ms(period.start_ms, |later| {
@@ -129,16 +128,8 @@ impl Run<'_> {
             });
             (period.start_ms.max(0)..=end_ms.min(served.time_ms))
                 .contains(&time_ms)
-                .then_some(time_ms)
-        });
-        // A peer's report outlives a step of its clock until the next one arrives.
-        let peer_times_ms = timeline.0.iter().flat_map(|period| {
-            (period.hosts.iter())
-                .map(|host| served.alert.detected_at.0 - EPOCH_MS - host.clock_offset_ms)
-                .filter(|time_ms| (period.start_ms.max(0)..=served.time_ms).contains(time_ms))
-        });
-        let time_ms = own_time_ms.or_else(|| peer_times_ms.max())?;
-        Some((decider, time_ms))
+                .then_some((decider, time_ms))
+        })
     }
 }
 

@@ -107,8 +107,7 @@ impl Decider {
             key: episode.key.clone(),
             time_ms: witness.time_ms,
             score: witness.score,
-            // By a slow clock, the decision could precede a mute or its end.
-            detected_ms: context.unix_ms.max(context.get_fleet_time_ms()),
+            detected_ms: context.unix_ms,
             fact_count: witness.facts.len() as u64,
             oldest_ms: (facts.map(|fact| fact.contribution.time_ms))
                 .fold(witness.time_ms, i64::min),
