@@ -54,6 +54,6 @@ On thin links, connections failed about 40 times, and each failure repeated the 
 The first guess was wrong: any sent message replaced a heartbeat, even if it then waited in a queue. A shore link with over 4 KiB in flight now sends heartbeats regardless, which is right but did not change the count.
 
 The log showed failures at intervals of 10 s, the timeout of a blocked live stream. The simulator gave each connection one message in its turn, however small, so a few hundred requests
-on the control stream kept the live stream waiting that long. On thin shore links, small messages now share a turn, as they share a packet in QUIC.
+on the control stream kept the live stream waiting that long. In that test, small messages now share a turn on thin shore links, as they share a packet in QUIC. The older tests keep their model.
 
 On saturated processors, links still fail about 240 times. That is not traced. A link's heartbeats probably wait behind the other inputs of the node that times it.

@@ -66,6 +66,8 @@ pub struct Scenario {
     pub checks_complete_scores: bool,
     /// The bytes of messages that every host's processor handles in a millisecond. By default work takes no time.
     pub processor_bytes_per_ms: Option<usize>,
+    /// Whether small messages share a turn on a thin shore link, as QUIC puts them in one packet.
+    pub coalesces_messages: bool,
     /// The optional parts that a generator has added.
     pub features: Vec<Feature>,
     /// The actions with their virtual times, in any order.
@@ -86,6 +88,7 @@ impl Scenario {
             queries_scores: true,
             checks_complete_scores: false,
             processor_bytes_per_ms: None,
+            coalesces_messages: false,
             features: Vec::new(),
             actions: Vec::new(),
         }

@@ -142,6 +142,7 @@ impl<'a> World<'a> {
     }
 
     pub fn run(mut self) -> History {
+        self.network.coalesces_messages = self.scenario.coalesces_messages;
         self.record_period(i64::MIN);
         if self.scenario.processor_bytes_per_ms.is_some() {
             let periods = (0..self.hosts.len()).map(|host| (usize::MAX, host, 0..i64::MAX));

@@ -61,8 +61,8 @@ impl EchoState {
 /// A period in which the echoes of one link are late.
 struct Delay {
     start_ms: i64,
-    /// When to ask for the peer's state again. `None` while a request is open.
-    request_due_ms: Option<i64>,
+    /// When to ask for the peer's state again.
+    request_due_ms: i64,
     is_peer_prompt: bool,
 }
 
@@ -70,16 +70,14 @@ impl Delay {
     fn new(start_ms: i64) -> Self {
         Delay {
             start_ms,
-            request_due_ms: Some(start_ms),
+            request_due_ms: start_ms,
             is_peer_prompt: false,
         }
     }
 
     fn request_link_state(&mut self, context: &mut Context, connection: ConnectionId) {
-        if (self.request_due_ms)
-            .take_if(|due_ms| *due_ms <= context.clock_ms)
-            .is_some()
-        {
+        if context.clock_ms >= self.request_due_ms {
+            self.request_due_ms = context.clock_ms + ECHO_INTERVAL_MS;
             let request = Message::Congestion(CongestionMessage::RequestLinkState);
             context.links.send(connection, request);
         }
@@ -177,7 +175,6 @@ impl Congestion {
                 let state = self.echoes.get_mut(&connection);
                 if let Some(delay) = state.and_then(|state| state.delay.as_mut()) {
                     delay.is_peer_prompt = is_prompt;
-                    delay.request_due_ms = Some(context.clock_ms + ECHO_INTERVAL_MS);
                 }
             }
             CongestionMessage::Sites(mut sites) => {

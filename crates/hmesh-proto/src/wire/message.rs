@@ -372,7 +372,7 @@ pub enum CongestionMessage {
     },
     /// The sender's site if it is congested. To a vessel, all sites that it should avoid.
     Sites(Vec<SiteId>),
-    /// Asks for a `LinkState`, because an echo is late. Releases before 0.3.4 skip it.
+    /// Asks for a `LinkState`, because an echo is late. Both are datagrams, which pass the streams' queues. Releases before 0.3.4 skip it.
     RequestLinkState,
     LinkState {
         /// Whether the sender is not busy, and its links to most sites other than the receiver's have spare capacity.
@@ -631,7 +631,10 @@ impl Message {
                 Message::Heartbeat { .. }
                 | Message::Urgent { .. }
                 | Message::Ping(_)
-                | Message::Pong(_),
+                | Message::Pong(_)
+                | Message::Congestion(
+                    CongestionMessage::RequestLinkState | CongestionMessage::LinkState { .. },
+                ),
                 None,
             ) => Channel::Datagram,
             (Message::UrgentParity(_) | Message::RepeatedSubscription(_), _) => Channel::Datagram,

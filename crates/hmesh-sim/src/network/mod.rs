@@ -109,6 +109,8 @@ pub enum ProcessState {
 pub struct Network {
     pub now_ms: i64,
     pub paths: Paths,
+    /// See [`crate::Scenario::coalesces_messages`].
+    pub coalesces_messages: bool,
     pub delivered: VecDeque<(HostIndex, TransportEvent)>,
     scheduler: Scheduler<NetworkEvent>,
     processes: Vec<ProcessState>,
@@ -138,6 +140,7 @@ impl Network {
             endpoints: BTreeMap::new(),
             endpoint_ids: BTreeMap::new(),
             links: BTreeMap::new(),
+            coalesces_messages: false,
             connection_count: 0,
             probe_flows_ms: BTreeMap::new(),
         }

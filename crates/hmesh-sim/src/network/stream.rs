@@ -110,12 +110,12 @@ impl Network {
         self.links.entry(link_index).or_default().is_scheduled = false;
     }
 
-    /// Sends what `sender` may in one turn, and returns when that has left. On a thin shore link, small
-    /// messages share a turn, as QUIC puts them in one packet.
+    /// Sends what `sender` may in one turn, and returns when that has left.
     fn send_turn(&mut self, sender: EndpointId) -> Option<i64> {
         let mut sent_ms = self.send_stream_packet(sender)?;
         let Endpoint { host, peer, .. } = self.endpoints[&sender];
-        if self.paths.find_satellite_link(host, peer).is_none()
+        if self.coalesces_messages
+            && self.paths.find_satellite_link(host, peer).is_none()
             && let Some((_, kbit_s)) = self.paths.find_limited_link(host, peer)
         {
             let end_ms = self.now_ms + PACKET_PAYLOAD_BYTES as i64 * 8 / kbit_s;

@@ -58,6 +58,7 @@ fn assert_bounded_work(mut report: Report) {
 
 fn run_storm_on_thin_links() -> Report {
     let mut scenario = build_storm(1);
+    scenario.coalesces_messages = true;
     for site in 0..SITE_COUNT {
         let fault = Fault::ThinLink { site, kbit_s: 512 };
         scenario.add_fault(STORM_MS, OVERLOAD_MS, fault);

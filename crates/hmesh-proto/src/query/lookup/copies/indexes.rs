@@ -126,8 +126,11 @@ impl FanOut<'_, '_> {
         };
         let mut sites = summaries.list_unloaded_sites(rule, &query.key, &(start_ms..newest_ms + 1));
         if !rule.is_site_local_key(&query.key) {
-            let enrolled = self.parts.context.directory.list_sites().into_iter();
-            sites.extend(enrolled.filter(|site| !summaries.is_feed_complete(*site)));
+            // A congested site's feed to a new owner stays incomplete, so it would delay every alert (P2).
+            let directory = &self.parts.context.directory;
+            sites.extend(directory.list_sites().into_iter().filter(|site| {
+                !summaries.is_feed_complete(*site) && !directory.avoided_sites.contains(site)
+            }));
         }
         sites
     }
