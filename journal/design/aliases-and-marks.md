@@ -34,6 +34,16 @@ All but the first were rejected by reasoning.
 | a holder returns its facts whenever the key has a mark | `message repeated 2 times` is common for failed logins, so every site would return proofs for every scanner. A mark's fingerprints select the node |
 | a vessel asks too | It adds a satellite round trip to nearly every alert on board |
 
+## After a refutation
+
+A decider's index cannot count another site's refuting copies, so its search would find the refuted witness again ([V137](../bugs/detection/V137-refuted-alias-hides-an-episode.md)).
+It counts the hosts of that witness as one host instead. That needs only the witness's stored hash, and one request for each further host name. These options were rejected by reasoning:
+
+| option | why not |
+| --- | --- |
+| mask the refuting copies of an unreachable site | V8's false alert returns in every cut |
+| add the refuting copies to the search | It is exact, also for two hosts behind one relay name. But an answer covers only the witness's events, so each further copy takes a request, and any of those can time out into a false alert. The copies would also have to be stored |
+
 ## Cost
 
 Simulated latency on the same seeds, as median and p99 in ms. The second build has all fixes of this page, [deferred candidates](deferred-candidates.md), and a fixed wait of 1 s. Few of these samples are by host, and the tails depend on single seeds.

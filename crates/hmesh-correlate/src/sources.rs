@@ -33,6 +33,9 @@ pub(crate) fn visit_distinct_events(
     }
 }
 
+/// The host hash of every [`crate::FactUse::Aliased`] fact. It is outside the 28-bit range of real hosts.
+const ALIASED_HOST_HASH: u32 = u32::MAX;
+
 /// One node's copy of one event that names a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct HostCopy {
@@ -45,11 +48,15 @@ pub(crate) struct HostCopy {
 impl HostCopy {
     pub fn new(entry: &KeyFact) -> Option<Self> {
         (!entry.is_supplement).then_some(())?;
+        let mut host = entry.provenance.get_host()?;
+        if entry.is_aliased {
+            host.hash = ALIASED_HOST_HASH;
+        }
         Some(Self {
             time_ms: entry.time_ms,
             fingerprint: entry.fingerprint,
             node: entry.source.node,
-            host: entry.provenance.get_host()?,
+            host,
         })
     }
 

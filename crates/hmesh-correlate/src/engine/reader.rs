@@ -384,7 +384,8 @@ impl KeyReader<'_> {
             for entry in entries {
                 let fact_use = classify(&self.build_fact(entry), has_copies);
                 used.extend((fact_use != FactUse::Ignored).then(|| KeyFact {
-                    is_in_gap: fact_use == FactUse::InGap,
+                    is_in_gap: matches!(fact_use, FactUse::InGap | FactUse::Aliased),
+                    is_aliased: fact_use == FactUse::Aliased,
                     is_supplement: fact_use == FactUse::Supplement,
                     ..entry.clone()
                 }));

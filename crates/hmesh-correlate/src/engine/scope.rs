@@ -18,6 +18,8 @@ pub enum FactUse {
     /// Any node may hold another copy of its event, so the test by node ignores that event. It counts
     /// for the condition and for the test by host.
     InGap,
+    /// Like [`Self::InGap`], but the test by host takes the hosts of all such facts for one host.
+    Aliased,
     /// Its event is counted under another identity, with other rules. It counts for the condition, and
     /// is no source.
     Supplement,

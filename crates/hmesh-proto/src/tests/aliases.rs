@@ -53,6 +53,41 @@ fn a_shore_site_asks_for_the_aliases_in_other_sites() {
     }
 }
 
+/// Stops the site that has the originals of the events, after it has refuted the copies at hosts 0 and 1.
+fn start_with_unreachable_originals() -> (Fleet, Key) {
+    let (mut fleet, origin) = (Fleet::start(&[("port-a", 2), ("port-b", 1)]), 2);
+    let key = build_key(SMALL_RULE, "target");
+    submit_host_events(&mut fleet, origin, ONE_HOST, 0..3);
+    fleet.run_for(2 * TIMELY_MS);
+    submit_host_events(&mut fleet, 1, ONE_HOST, 0..2);
+    submit_host_events(&mut fleet, 0, RELAY, 2..3);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    fleet.stop_host(origin);
+    fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+    (fleet, key)
+}
+
+/// journal/bugs/detection/V137-refuted-alias-hides-an-episode.md
+#[test]
+fn a_refuted_witness_hides_no_later_host_while_the_originals_are_unreachable() {
+    for node in 0..2 {
+        let (mut fleet, key) = start_with_unreachable_originals();
+        submit_host_events(&mut fleet, node, Some("gate"), 20..23);
+        fleet.expect_alert(&key, TIMELY_MS);
+    }
+}
+
+/// journal/bugs/detection/V137-refuted-alias-hides-an-episode.md
+#[test]
+#[should_panic(expected = "a refuted witness hides new events of its hosts")]
+fn a_refuted_witness_hides_no_new_events_of_its_hosts_while_the_originals_are_unreachable() {
+    let (mut fleet, key) = start_with_unreachable_originals();
+    submit_host_events(&mut fleet, 1, ONE_HOST, 20..23);
+    fleet.run_for(TIMELY_MS);
+    let has_alert = fleet.has_verified_alert(fleet.console, &key);
+    assert!(has_alert, "a refuted witness hides new events of its hosts");
+}
+
 #[test]
 fn the_alert_of_a_vessel_is_marked_if_its_hosts_are_aliases_and_until_it_has_a_second_host() {
     let mut fleet = Fleet::start(&[("vessel", 2), ("port-a", 1), ("port-b", 1)]);

@@ -23,6 +23,9 @@ use crate::encoding::compute_hash;
 /// The most candidates of one rule that hold a witness or a search, of about 10 KB each.
 pub(super) const MAX_STARTED_CANDIDATES: usize = 256;
 
+/// The maximum length of [`Refutations::witness_hashes`].
+pub(super) const MAX_REFUTED_WITNESSES: usize = 8;
+
 /// Which evidence a decision uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {

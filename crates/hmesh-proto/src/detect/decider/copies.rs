@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use hmesh_api::{CopyCheck, RequestId};
 
-use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
+use super::candidate::{Candidate, CandidateKey, Decider, MAX_REFUTED_WITNESSES, State, Tier};
 use super::gaps::{GapCause, get_expiry_clock_ms};
 use super::prover::Proving;
 use super::repeats::poll_surplus_exclusion;
@@ -114,9 +114,11 @@ impl Decider {
         if presumed.len() < MAX_PRESUMED_COPIES && !check.presumed_copies.is_subset(presumed) {
             presumed.extend(&check.presumed_copies);
         } else if check.is_refuted {
-            // The earliest witness, and the earliest by host.
+            // The earliest witness, and those by host that a search skips.
             let refutations = &mut candidate.get_attempts().refutations;
-            refutations.witness_hashes.truncate(1);
+            refutations
+                .witness_hashes
+                .truncate(MAX_REFUTED_WITNESSES - 1);
             refutations.witness_hashes.insert(0, compute_hash(witness));
             refutations.revocations_hash = compute_hash(&parts.context.logs.trust.revocations);
         }

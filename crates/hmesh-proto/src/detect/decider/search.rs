@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::task::Poll;
 
 use hmesh_correlate::{
-    Episode, FLOOD_EVENT_COUNT, Fact, FactUse, Finding, Rule, ScopedSearch, Source, Witness,
+    Episode, FLOOD_EVENT_COUNT, Fact, FactUse, Finding, HostId, Rule, ScopedSearch, Source, Witness,
 };
 use hmesh_identity::SiteId;
 
 use super::audit::Audits;
-use super::candidate::{Candidate, CandidateKey, Tier};
+use super::candidate::{Candidate, CandidateKey, MAX_REFUTED_WITNESSES, Tier};
 use super::gaps::{GapCause, GapQuery, Gaps};
 use super::mask::build_mask;
 use super::steps::Parts;
@@ -21,6 +21,9 @@ use super::{evaluate_visible, get_engine};
 const MAX_SAMPLED_FACTS: usize = 256;
 /// The facts that the ring reads to find a second site. With more, it takes the sites of its watch.
 const MAX_SCANNED_FACTS: usize = 1 << 14;
+/// The refuted witnesses by host that one search skips. The candidate must also store the hashes of the earliest
+/// witness and of the search's result, or it would request their copies in a loop.
+const MAX_SKIPPED_WITNESSES: usize = MAX_REFUTED_WITNESSES - 2;
 
 /// A search in which the test by node ignores the events in gaps, and the copies that have failed an
 /// audit do not exist.
@@ -32,6 +35,29 @@ pub(super) struct GapSearch {
     causes: BTreeSet<GapCause>,
     /// Whether the search of all facts found the episode with masked evidence.
     is_masked: bool,
+    /// The hosts of the skipped witnesses, which count as one host.
+    aliased_hosts: BTreeSet<HostId>,
+    skipped_witness_count: usize,
+}
+
+impl GapSearch {
+    /// Restarts the search with the hosts of the refuted `witness` as aliases of one host, so that it finds only a
+    /// witness with a further host. Returns false if `witness` is not by host, or after [`MAX_SKIPPED_WITNESSES`].
+    fn skip_refuted_witness(&mut self, rule: &Rule, witness: &Witness) -> bool {
+        if self.skipped_witness_count >= MAX_SKIPPED_WITNESSES
+            || classify_sources(rule, witness) != Sources::ByHost
+        {
+            return false;
+        }
+        self.skipped_witness_count += 1;
+        let hosts =
+            (witness.facts.iter()).filter_map(|fact| fact.contribution.provenance.get_host());
+        self.aliased_hosts.extend(hosts);
+        self.gaps = Gaps::cover_all(GapCause::UnindexedCopies);
+        self.causes = [GapCause::UnindexedCopies].into();
+        self.search = ScopedSearch::default();
+        true
+    }
 }
 
 pub(super) enum SearchResult {
@@ -191,6 +217,10 @@ pub(super) fn continue_search(
     };
     let (context, gaps) = (&mut *parts.context, &search.gaps);
     let attempts = candidate.attempts.as_ref();
+    let is_aliased = |fact: &Fact| {
+        (fact.contribution.provenance.get_host())
+            .is_some_and(|host| search.aliased_hosts.contains(&host))
+    };
     let mut classify = |fact: &Fact, has_copies: bool| {
         let is_suspect = has_copies
             && attempts
@@ -202,6 +232,7 @@ pub(super) fn continue_search(
             FactUse::Ignored
         } else {
             match candidate.classify_fact(fact) {
+                FactUse::Counted if is_aliased(fact) => FactUse::Aliased,
                 FactUse::Counted if gaps.contains(fact) => FactUse::InGap,
                 fact_use => fact_use,
             }
@@ -216,7 +247,10 @@ pub(super) fn continue_search(
     });
     match witness {
         Some(witness) if candidate.is_refuted(&witness) => {
-            SearchResult::InGaps([GapCause::UnindexedCopies].into())
+            match search.skip_refuted_witness(rule, &witness) {
+                true => SearchResult::Suspended(search),
+                false => SearchResult::InGaps([GapCause::UnindexedCopies].into()),
+            }
         }
         // After a failed audit, this is the earliest witness.
         Some(witness) if search.causes.is_empty() => {
