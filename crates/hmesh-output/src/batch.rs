@@ -39,6 +39,16 @@ impl OutputQueue {
         (self.lease.as_ref()).filter(|_| entries.iter().any(|entry| is_shared(&entry.message)))
     }
 
+    /// Returns the keys under which a peer may have delivered `entries`, to all recipients or to one.
+    pub(crate) fn list_claim_keys(&self, entries: &[OutboxEntry]) -> Vec<String> {
+        let mut keys = list_keys(entries);
+        if let Sender::Smtp(sender) = &*self.sender {
+            let list_recipient_keys = |key: &String| sender.list_recipient_keys(key);
+            keys.extend(Vec::from_iter(keys.iter().flat_map(list_recipient_keys)));
+        }
+        keys
+    }
+
     /// Returns how many of `entries` are still due, and the results of the first of those.
     pub(crate) async fn send_batch(
         &self,

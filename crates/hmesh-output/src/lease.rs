@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hmesh_alerts::{Outbox, OutboxEntry};
+use hmesh_alerts::Outbox;
 use hmesh_identity::{Identity, NodeId, Role};
 use hmesh_runtime::MeshHandle;
 use hmesh_runtime::driver::get_unix_ms;
@@ -24,6 +24,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep};
 
 use crate::progress::ConnectionProgress;
+use crate::yield_timeout::{MIN_YIELD_TIMEOUT, YieldTimeout};
 use crate::{DeliveryFailure, FailureKind};
 
 const LEASE_TIME: Duration = Duration::from_secs(3);
@@ -34,10 +35,6 @@ const CLAIM_TIME: Duration = Duration::from_millis(300);
 const MAX_NODE_BACKOFF: Duration = Duration::from_millis(400);
 /// How often a process that has yielded looks again.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// An attempt without a connection yields after this time. It doubles with each takeover, or processes
-/// that all connect slowly would yield to each other for ever.
-const MIN_YIELD_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_YIELD_DOUBLINGS: u32 = 6;
 /// Well below [`CLAIM_TIME`], so that a process which connects after all stops a peer's claim.
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_KEYS_PER_ANNOUNCEMENT: usize = 64;
@@ -60,10 +57,8 @@ struct LeaseState {
     held_at: Option<Instant>,
     /// When the mesh was last seen to be resuming from a pause.
     resuming_at: Option<Instant>,
-    /// How often [`MIN_YIELD_TIMEOUT`] has doubled.
-    takeover_count: u32,
-    /// Whether a peer has taken over since this process's last delivery.
-    has_yielded: bool,
+    /// When a peer last began to send.
+    peer_started_at: Option<Instant>,
 }
 
 /// The right to send the messages of one outbox.
@@ -74,6 +69,8 @@ pub struct Lease {
     is_connected: Arc<OnceCell<()>>,
     outbox: Outbox,
     state: Mutex<LeaseState>,
+    /// Shared with the lease that replaces this one at a reload.
+    pub yield_timeout: Arc<Mutex<YieldTimeout>>,
 }
 
 impl Lease {
@@ -84,6 +81,7 @@ impl Lease {
             mesh,
             outbox,
             state: Mutex::default(),
+            yield_timeout: Arc::default(),
         }
     }
 
@@ -145,8 +143,8 @@ impl Lease {
         resuming_at.is_some_and(|time| time.elapsed() < LEASE_TIME)
     }
 
-    /// Returns whether this process may send `entries`. A peer may report some as delivered meanwhile.
-    pub async fn acquire(&self, entries: &[OutboxEntry]) -> bool {
+    /// Returns whether this process may send the messages `keys`. A peer may report some as delivered meanwhile.
+    pub async fn acquire(&self, keys: &[String]) -> bool {
         let was_held = self.is_held();
         if was_held && !self.is_node() && !self.has_preceding_sender() {
             return true;
@@ -162,13 +160,9 @@ impl Lease {
         if !was_held && self.has_rival(|_, _| true) {
             return false;
         }
-        let keys = entries
-            .iter()
-            .filter(|_| self.is_node())
-            .map(|entry| entry.message.format_key());
-        match &Vec::from_iter(keys)[..] {
-            [] => self.announce(Statement::Claim(Vec::new())),
-            keys => self.announce_keys(Statement::Claim, keys),
+        match self.is_node() && !keys.is_empty() {
+            true => self.announce_keys(Statement::Claim, keys),
+            false => self.announce(Statement::Claim(Vec::new())),
         }
         sleep(CLAIM_TIME).await;
         let is_lost = self.has_rival(|node, is_sending| {
@@ -203,8 +197,7 @@ impl Lease {
     }
 
     fn is_stalled(&self, progress: &ConnectionProgress) -> bool {
-        let factor = 1 << self.state.lock().takeover_count;
-        progress.get_connecting_time() >= MIN_YIELD_TIMEOUT * factor
+        progress.get_connecting_time() >= self.yield_timeout.lock().get_duration()
     }
 
     /// Keeps the claim in force until `sending` completes, except while it cannot connect. A claim that
@@ -220,6 +213,7 @@ impl Lease {
         }
         loop {
             let result = tokio::time::timeout(PROGRESS_POLL_INTERVAL, &mut sending).await;
+            (self.yield_timeout.lock()).record_connecting_time(progress.get_connecting_time());
             let is_stalled = self.is_stalled(progress);
             let is_due = (self.get_claim_age()).is_some_and(|age| age >= RENEWAL_INTERVAL);
             match (was_stalled, is_stalled) {
@@ -240,19 +234,11 @@ impl Lease {
         while !(self.is_stalled(progress) && self.has_rival(|_, _| true)) {
             sleep(PROGRESS_POLL_INTERVAL).await;
         }
-        self.state.lock().has_yielded = true;
+        self.yield_timeout.lock().record_takeover();
         let time = progress.get_connecting_time();
         DeliveryFailure {
             error: anyhow::anyhow!("no connection within {time:.1?}, so a peer takes over"),
             kind: FailureKind::Unavailable(LEASE_TIME),
-        }
-    }
-
-    /// Call it when the outbox is empty. If a peer has emptied it, the next attempt yields promptly again.
-    pub fn reset_yield_timeout(&self) {
-        let mut state = self.state.lock();
-        if std::mem::take(&mut state.has_yielded) {
-            state.takeover_count = 0;
         }
     }
 
@@ -265,12 +251,7 @@ impl Lease {
 
     /// Ends a batch. Unless it `has_delivered`, a peer may have a better route to the receiver.
     pub fn finish_batch(&self, has_delivered: bool) {
-        let mut state = self.state.lock();
-        state.has_yielded &= !has_delivered;
-        if state.has_yielded {
-            state.takeover_count = MAX_YIELD_DOUBLINGS.min(state.takeover_count + 1);
-        }
-        drop(state);
+        self.yield_timeout.lock().finish_batch(has_delivered);
         if !has_delivered {
             self.release();
         }
@@ -302,8 +283,22 @@ impl Lease {
                     );
                 }
             }
-            Statement::Hold => drop(self.state.lock().peers.insert(sender, (end, true))),
-            Statement::Release => drop(self.state.lock().peers.remove(&sender)),
+            Statement::Hold => {
+                let mut state = self.state.lock();
+                let previous = state.peers.insert(sender, (end, true));
+                if previous.is_none_or(|(_, was_sending)| !was_sending) {
+                    state.peer_started_at = Some(Instant::now());
+                }
+            }
+            Statement::Release => {
+                let mut state = self.state.lock();
+                let was_sending = matches!(state.peers.remove(&sender), Some((_, true)));
+                // An earlier release follows a refusal, which says nothing about the time to connect.
+                let is_late = |time: Instant| time.elapsed() >= MIN_YIELD_TIMEOUT / 2;
+                if was_sending && state.peer_started_at.is_some_and(is_late) {
+                    self.yield_timeout.lock().record_peer_stall();
+                }
+            }
             Statement::Delivered(keys) if self.is_node() => {
                 self.outbox.record_peer_deliveries(keys).await?
             }

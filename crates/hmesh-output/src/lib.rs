@@ -29,6 +29,7 @@ mod webhook;
 mod webhook_body;
 #[cfg(test)]
 mod webhook_tests;
+mod yield_timeout;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -254,7 +255,7 @@ impl OutputQueue {
         self.pending_count
             .store(self.outbox.count_entries().await? as u64, Relaxed);
         if let Some(lease) = self.lease.as_ref().filter(|_| entries.is_empty()) {
-            lease.reset_yield_timeout();
+            lease.yield_timeout.lock().reset_doublings();
         }
         let now = Instant::now();
         let get_due_time = |entry: &OutboxEntry| {
@@ -271,7 +272,7 @@ impl OutputQueue {
         let is_shared = batch::is_shared(&entries[0].message);
         entries.retain(|entry| batch::is_shared(&entry.message) == is_shared);
         if let Some(lease) = self.get_lease(&entries)
-            && !lease.acquire(&entries).await
+            && !lease.acquire(&self.list_claim_keys(&entries)).await
         {
             return Ok(Some(Instant::now() + lease::RETRY_INTERVAL));
         }

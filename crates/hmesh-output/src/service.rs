@@ -75,6 +75,9 @@ impl Supervisor {
                 queue.lease = Some(Lease::new(mesh, queue.outbox.clone(), is_connected));
                 let key = (config.name.clone(), kind);
                 if let Some(former) = self.predecessors.get(&key) {
+                    if let (Some(lease), Some(former)) = (&mut queue.lease, &former.lease) {
+                        lease.yield_timeout = former.yield_timeout.clone();
+                    }
                     queue.batch_lock = former.batch_lock.clone();
                     queue.sent_count = former.sent_count.clone();
                     queue.failure_count = former.failure_count.clone();

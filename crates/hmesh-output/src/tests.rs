@@ -412,3 +412,23 @@ fn each_message_of_an_alert_has_its_own_external_id_of_at_most_40_characters() {
     }));
     assert_eq!(ids.len(), messages.len());
 }
+
+#[tokio::test]
+async fn a_claim_of_an_email_has_the_key_of_each_recipient() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(&directory);
+    submit_alert(&store, 0, build_alert("ann", 1));
+    let config = OutputConfig {
+        from: Some("hmesh@example.com".into()),
+        to: vec!["a@example.com".into(), "b@example.com".into()],
+        ..build_config("smtp://127.0.0.1:25".into())
+    };
+    let queue = build_queue(&config, &store, "node").unwrap();
+    let entries = queue.outbox.load_entries(1).await.unwrap();
+    let Sender::Smtp(sender) = &*queue.sender else {
+        panic!("the sender of an smtp:// URL is not SMTP");
+    };
+    let key = entries[0].message.format_key();
+    let expected = [vec![key.clone()], sender.list_recipient_keys(&key)].concat();
+    assert_eq!(queue.list_claim_keys(&entries), expected);
+}
