@@ -330,7 +330,9 @@ fn unwrap_line<'a>(
         && (!has_time || has_container_prefix))
         || (!has_time && !has_tag && is_shipped_ecs());
     let is_document_without_parser = !has_header && (!has_tag || is_application_event(record));
-    if inner.is_dated_by_parser == Some(true) && is_document_without_parser {
+    let has_parser_id = inner.content.is_some_and(Content::has_id)
+        && (inner.former_dating).is_some_and(|former| former.content.is_some());
+    if inner.is_dated_by_parser == Some(true) && is_document_without_parser && !has_parser_id {
         record.freeze_document();
         let content = record.content;
         inner.former_dating = (record.time_ms).map(|time_ms| FormerDating { time_ms, content });

@@ -59,7 +59,7 @@ pub(super) fn add_fields<'a>(
         let is_summarized = program == "sudo" && !count.is_empty();
         let services = [service, find_owner(program, details).unwrap_or(service)];
         let logins = &record.history.shared.service_logins;
-        if logins.is_reported(services, record) {
+        if logins.has_fallback(services, record) {
             (services.iter())
                 .for_each(|name| logins.defer_failure(name, record.get(SOURCE.ip), record));
             record.add_text("event.action", "login_detail");

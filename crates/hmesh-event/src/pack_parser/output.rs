@@ -178,16 +178,17 @@ fn add_time<'a>(outputs: &mut Outputs<'a>, scope: &Scope<'a>, record: &mut Recor
     if is_dated && !find_value("@id").is_empty() {
         let identity = Content::from_field("event.id", find_value("@id"), record.arena);
         let content = record.content.replace(identity);
-        let time_ms = header_time_ms.or(record.time_ms);
-        record.former_dating = time_ms.map(|time_ms| FormerDating { time_ms, content });
+        // The mark is the identity under the same parser without `@id`.
+        record.former_dating = (record.time_ms).map(|time_ms| FormerDating { time_ms, content });
     }
 }
 
-/// Returns `source`, or its client if it is a list of forwarded addresses.
+/// Returns `source`, or its client if it is a list of forwarded addresses. Such a list lacks the final
+/// proxy, so its last address also stands in for the peer.
 fn choose_source(source: &str) -> &str {
-    match source.contains(',') {
-        true => web::choose_client(source, ""),
-        false => source,
+    match source.rsplit_once(',') {
+        Some((_, last_address)) => web::choose_client(source, last_address),
+        None => source,
     }
 }
 
@@ -201,9 +202,9 @@ fn compare_with_pam<'a>(
     let logins = &record.history.shared.service_logins;
     for service in services {
         if kind == Some(EventKind::LoginSuccess) {
-            logins.add_outcome(service, 1, record);
+            logins.add_success(service, record);
         } else if kind == Some(EventKind::LoginFailure) {
-            record.repeat_count -= logins.add_outcome(service, record.repeat_count, record);
+            record.repeat_count -= logins.add_failure(service, record.repeat_count, record);
             if record.get("user.name").is_empty()
                 && let Some([_, user]) =
                     logins.find_deferred_failure(service, record.get(SOURCE.ip), record)

@@ -70,6 +70,8 @@ pub(crate) struct Record<'a> {
     pub blocked_source: Option<&'a str>,
     time_parser: &'a TimeParser,
     zone: Cell<StatedZone<'a>>,
+    /// The offset of a syslog header. Only [`Self::set_time_in_zone`] applies it.
+    header_zone: Cell<StatedZone<'a>>,
 }
 
 impl<'a> Record<'a> {
@@ -94,6 +96,7 @@ impl<'a> Record<'a> {
             time_ms: None,
             has_unset_clock: false,
             zone: Cell::default(),
+            header_zone: Cell::default(),
             repeat_count: 1,
             is_repeat_summary: false,
             log_key: 0,
@@ -122,6 +125,7 @@ impl<'a> Record<'a> {
             shipped_path: self.shipped_path,
             pack_parsers: self.pack_parsers,
             zone: self.zone.clone(),
+            header_zone: self.header_zone.clone(),
             ..Self::new(
                 self.arena,
                 self.layouts,
@@ -329,15 +333,22 @@ impl<'a> Record<'a> {
         if !self.zone.get().is_from_shipper()
             && let Some(zone) = self.time_parser.find_header_zone(time_ms)
         {
-            self.zone.set(zone);
+            self.header_zone.set(zone);
         }
         Some((time_ms, rest))
     }
 
-    /// Like [`Self::set_time`], for a line that may state the offset or name `zone` in another field.
+    /// Like [`Self::set_time`], for a line that may state the offset or name `zone` in another field, or
+    /// an offset in its header. `value` must be part of the event's content: otherwise the mark of the
+    /// uncorrected time would be the identity of an equal message, one offset later.
     pub fn set_time_in_zone(&mut self, value: &str, zone: &str) -> bool {
+        let parse_in_header_zone = || {
+            (!self.zone.get().is_from_shipper()).then_some(())?;
+            (self.time_parser).parse_value(value, self.now_ms, &self.header_zone)
+        };
         let time_ms = (StatedZone::parse(zone))
-            .and_then(|zone| self.time_parser.parse_in_own_zone(value, self.now_ms, zone));
+            .and_then(|zone| self.time_parser.parse_in_own_zone(value, self.now_ms, zone))
+            .or_else(parse_in_header_zone);
         self.time_ms = time_ms.or(self.time_ms);
         time_ms.is_some() || self.set_time(value)
     }

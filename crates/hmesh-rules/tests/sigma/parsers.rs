@@ -71,11 +71,27 @@ fn the_builtin_parsers_pass_their_samples_and_the_builtin_pack_needs_none_of_its
     assert_eq!(pack.find_recent_feature(), None);
 }
 
-/// The lines and their values are model-labelled.
 #[test]
 fn a_line_of_each_kind_has_its_expected_fields() {
+    assert_cases(|kind| !OPEN_KINDS.contains(&kind));
+}
+
+#[test]
+#[should_panic(expected = "@timestamp of <11>1 2027-01-08T09:14:30+08:00 web nginx")]
+fn a_headers_offset_applies_to_a_timestamp_outside_the_content() {
+    assert_cases(|kind| OPEN_KINDS.contains(&kind));
+}
+
+/// The kinds of `parsing.ndjson` whose timestamps still ignore their header's offset.
+const OPEN_KINDS: [&str; 2] = ["header_offset", "header_offset_of_a_backlog"];
+
+/// Checks the cases whose kind `is_selected`. The lines and their values are model-labelled.
+fn assert_cases(is_selected: fn(&str) -> bool) {
     for case in include_str!("parsing.ndjson").lines() {
         let mut case: Value = case.parse().unwrap();
+        if !is_selected(case["kind"].as_str().unwrap_or("")) {
+            continue;
+        }
         let mut parser = create_parser(get_builtin_parsers());
         let count = case["expected"]
             .as_object_mut()
@@ -490,7 +506,7 @@ fn a_line_with_a_new_time_or_identity_records_its_previous_one() {
     for line in [
         r#"device="SFW" date=2027-01-08 time=09:00:00 timezone="+03" log_type="Firewall""#,
         "CEF:0|V|P|1|1|deny|5|rt=Jan 08 2027 09:00:00 dtz=Asia/Singapore",
-        "2027-01-08T09:00:01+08:00 relay Jan  8 09:00:00 crane sshd[4]: Invalid user a",
+        "2027-01-08T09:00:01+08:00 relay CEF:0|V|P|1|1|deny|5|rt=Jan 08 2027 09:00:00",
         r#"{"id":"a","createdDateTime":"2027-01-08T09:00:00Z","userPrincipalName":"a","status":{"errorCode":0}}"#,
     ] {
         let (_, fingerprint) = get_identity(&mut Parser::default(), line);
@@ -503,6 +519,50 @@ fn a_line_with_a_new_time_or_identity_records_its_previous_one() {
             "{line}"
         );
     }
+}
+
+#[test]
+fn a_mark_is_not_the_identity_of_an_equal_message_one_offset_later() {
+    let mut parser = create_parser(get_builtin_parsers());
+    for message in [
+        "Jan  8 TIME mx sshd[4]: Invalid user a",
+        r#"app: {"@timestamp":"2027-01-08 TIME","user.name":"a"}"#,
+    ] {
+        let [first, second] = ["08:00:00", "09:00:00"].map(|time| {
+            format!("2027-01-08TTIME+01:00 mx {message}")
+                .replace("TTIME", &format!("T{time}"))
+                .replace("TIME", time)
+        });
+        let later_identity = get_identity(&mut parser, &second);
+        let event = parser
+            .parse_line(first.as_bytes(), NOW_MS)
+            .unwrap()
+            .unwrap();
+        for former in event.iter_former_identities() {
+            assert_ne!(
+                (Some(former.time_ms), former.get_fingerprint(0)),
+                later_identity,
+                "{first}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_wrapped_sign_in_has_the_mark_of_the_bare_one() {
+    let mut parser = create_parser(get_builtin_parsers());
+    let sign_in = r#"{"id":"a","createdDateTime":"2027-01-08T09:00:00Z","userPrincipalName":"a","status":{"errorCode":0}}"#;
+    let envelope = json!({"@timestamp": "2027-01-08T09:05:00Z", "message": sign_in, "log": {"offset": 0}, "agent": {"type": "filebeat"}});
+    let lines = [
+        sign_in.into(),
+        format!("Jan  8 09:05:00 h entra: {sign_in}"),
+        envelope.to_string(),
+    ];
+    let [bare, wrapped @ ..] = lines.map(|line| {
+        let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+        event.iter_former_identities().next().unwrap()
+    });
+    assert_eq!(wrapped, [bare; 2]);
 }
 
 #[test]

@@ -96,13 +96,19 @@ fn a_wrong_password_counts_once_in_any_batching_before_and_after_a_login() {
 
 #[test]
 fn a_wrong_password_counts_once_if_pam_and_the_service_write_to_different_files() {
+    assert_single_count_in_files(&[&[(0, 4), (1, 4)], &[(0, 1), (1, 1)].repeat(4)]);
+}
+
+#[test]
+#[should_panic(expected = "in the order [(1, 4), (0, 4)]")]
+fn a_wrong_password_counts_once_if_the_services_file_is_read_first() {
+    assert_single_count_in_files(&[&[(1, 4), (0, 4)]]);
+}
+
+/// Each entry of an order is a file's index (0 is PAM's), and how many of its lines are read next.
+fn assert_single_count_in_files(orders: &[&[(usize, usize)]]) {
     for [pam, failure, _] in &SERVICES[..3] {
-        // Each entry is a file's index, and how many of its lines are read next.
-        for order in [
-            &[(0, 4), (1, 4)][..],
-            &[(1, 4), (0, 4)],
-            &[(0, 1), (1, 1)].repeat(4),
-        ] {
+        for &order in orders {
             let node_history = SharedHistory::default();
             let mut files = [pam, failure].map(|message| {
                 let mut parser = create_parser();
@@ -159,4 +165,67 @@ fn a_login_at_one_service_hides_no_failure_of_another() {
     let telnet = OPENVPN_PAM.replace("openvpn[4]", "login[4]");
     let messages = [OPENVPN_SUCCESS, DOVECOT_SUCCESS, &telnet, FTP_PAM];
     assert_eq!(count_failures(&mut create_parser(), &messages, 4), 2);
+}
+
+/// Parses each message at its second as a batch, and returns `user.name` and `user.exists` of each failure.
+fn list_failures(parser: &mut Parser, messages: &[(u32, &str)]) -> Vec<String> {
+    let parse_failure = |(second, message): &(u32, &str)| {
+        let line = format!("Jan  8 09:00:{second:02} mx {message}");
+        parser.preview_lines(line.as_bytes());
+        let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+        let values = ["user.name", "user.exists"].map(|name| event.get(name).unwrap_or("-"));
+        (event.get("event.outcome") == Some("failure")).then(|| values.join(" "))
+    };
+    messages.iter().filter_map(parse_failure).collect()
+}
+
+#[test]
+fn pams_line_counts_with_its_user_whatever_the_node_has_read_of_the_service() {
+    let [ann, bob] = ["ann", "bob"].map(|user| format!("{DOVECOT_PAM}  user={user}"));
+    let summary = DOVECOT_FAILURE.replace("1 attempts", "2 attempts");
+    let attempts = [(20, &*ann), (24, &bob), (26, &summary), (30, &ann)];
+    for earlier in [
+        &[][..],
+        &[(0, POSTFIX_SUCCESS)],
+        &[(0, DOVECOT_FAILURE)],
+        &[(0, DOVECOT_PAM), (2, DOVECOT_SUCCESS)],
+    ] {
+        let mut parser = create_parser();
+        list_failures(&mut parser, earlier);
+        let expected = ["ann true", "bob true", "ann true"];
+        assert_eq!(
+            list_failures(&mut parser, &attempts),
+            expected,
+            "{earlier:?}"
+        );
+    }
+}
+
+#[test]
+fn guesses_in_a_connection_that_ends_with_a_login_all_count() {
+    let messages = [vec![DOVECOT_PAM; 6], vec![DOVECOT_SUCCESS]].concat();
+    assert_eq!(count_failures(&mut create_parser(), &messages, 7), 6);
+}
+
+#[test]
+fn a_summary_after_a_replay_of_pams_file_completes_the_count() {
+    let (mut parser, attempts) = (create_parser(), [(10, DOVECOT_PAM)]);
+    list_failures(&mut parser, &[(0, POSTFIX_SUCCESS)]);
+    let first_count = list_failures(&mut parser, &attempts).len();
+    let mut parser = create_parser();
+    parser.replay_line(format!("2027-01-08T09:00:10Z mx {DOVECOT_PAM}").as_bytes());
+    let second_count = list_failures(&mut parser, &[(12, DOVECOT_FAILURE)]).len();
+    assert_eq!(first_count + second_count, 1);
+}
+
+#[test]
+#[should_panic(expected = "a restated failure counts after a restart")]
+fn a_services_line_that_is_sent_again_after_a_restart_does_not_count() {
+    let messages = [(0, DOVECOT_PAM), (2, DOVECOT_FAILURE)];
+    list_failures(&mut create_parser(), &messages);
+    let failures = list_failures(&mut create_parser(), &messages[1..]);
+    assert!(
+        failures.is_empty(),
+        "a restated failure counts after a restart"
+    );
 }

@@ -5,7 +5,7 @@ cases:
   - match:
       message: 'authentication failure; rhost=(?<source.ip>[^ \[]+|\[[^ \]]+\])(?::(?<source.port>[0-9]+))? user=(?<user.name>[^ ]*@pam) msg=[^n].*'
     event: login_failure
-    counted-by-pam: &services [proxmox-ve-auth, proxmox-backup-auth, common-auth]
+    counted-by-pam: [proxmox-ve-auth, proxmox-backup-auth, common-auth]
   - match:
       message: 'authentication failure; rhost=(?<source.ip>[^ \[]+|\[[^ \]]+\])(?::(?<source.port>[0-9]+))? user=(?<user.name>.*) msg=no such user.*'
     event: login_failure
@@ -16,7 +16,6 @@ cases:
   - match:
       message: "(?:<[^ >]+> )?successful auth for user '(?<user.name>[^ ]+)'"
     event: login_success
-    counted-by-pam: *services
 samples:
   - line: "Mar  3 08:00:01 pve pvedaemon[9]: authentication failure; rhost=2001:db8::7 user=cook@pam msg=no such user ('cook@pam')"
     expected: {event.outcome: failure, source.ip: '2001:db8::7', user.name: cook@pam, user.exists: 'false'}

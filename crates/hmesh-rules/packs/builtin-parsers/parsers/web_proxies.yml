@@ -18,6 +18,8 @@ fields:
 samples:
   - line: '{"ClientHost":"10.9.9.9, 2001:db8::7","ClientUsername":"-","DownstreamStatus":401,"RequestMethod":"POST","RequestPath":"/a.php?b=1","time":"2024-03-03T08:00:01Z"}'
     expected: {event.category: web, source.ip: '2001:db8::7', url.path: /a.php, url.query: b=1, http.response.status_code: 401, user.name: null}
+  - line: '{"ClientHost":"10.9.9.9, 10.2.2.2","DownstreamStatus":401,"RequestMethod":"POST","RequestPath":"/a"}'
+    expected: {source.ip: 10.2.2.2}
 ---
 name: caddy
 description: Caddy's access log as JSON. Its error log repeats some requests, and does not count.
