@@ -60,7 +60,7 @@ const ATTEMPTS: [(&[&str], usize); 8] = [
             "{bsd} mx dovecot: imap-login: Login: user=<ops>, rip={address}",
             PAM_LINE,
         ],
-        0,
+        1,
     ),
 ];
 const PAM_LINE: &str = "{bsd} mx auth: pam_unix(imap:auth): authentication failure; tty=dovecot ruser=ops rhost={address}";
