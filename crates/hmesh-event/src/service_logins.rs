@@ -7,6 +7,7 @@
 //! A module can also fail before another module or database accepts the password. A login that directly
 //! follows such a failure shows that, for that address and user only.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::fingerprint::{Content, combine_hash};
@@ -32,8 +33,8 @@ pub(crate) struct ServiceLogins {
     /// By such a hash and the second, the failures that were counted from PAM's lines, and that no line
     /// of the service has restated yet.
     counted_failures: KeyMap<u32>,
-    /// How many of those each line of a service has restated, in case it is read again.
-    restated_counts: KeyMap<u32>,
+    /// How many of those each line of a service has restated, and their seconds, in case it is read again.
+    restated_counts: KeyMap<(u32, Range<i64>)>,
     /// The address and the user of each PAM failure that is left to a later line, which may lack them.
     deferred_failures: KeyMap<[Box<str>; 2]>,
 }
@@ -146,22 +147,34 @@ impl ServiceLogins {
         let last_s = get_second(record);
         let content_hash = record.content.map_or(0, Content::compute_hash);
         let line_key = combine_hash(hash ^ content_hash, last_s.cast_unsigned());
-        if let Some(count) = self.restated_counts.get(line_key) {
+        if let Some((count, seconds)) = self.restated_counts.get(line_key) {
+            // PAM's lines may have been read again too.
+            self.take_failures(hash, count, seconds);
             return count.min(attempt_count);
         }
-        let mut restated_count = 0;
         // Two programs may date their lines in either order.
-        for second in last_s - MAX_SUMMARY_DELAY_S..=last_s + 1 {
+        let seconds = last_s - MAX_SUMMARY_DELAY_S..last_s + 2;
+        let (count, seconds) = self.take_failures(hash, attempt_count, seconds);
+        if count > 0 {
+            self.restated_counts.insert(line_key, (count, seconds));
+        }
+        count
+    }
+
+    /// Removes up to `max_count` counted failures of the client `hash` in `seconds`. Returns their number
+    /// and the seconds that they span.
+    fn take_failures(&self, hash: u64, max_count: u32, seconds: Range<i64>) -> (u32, Range<i64>) {
+        let (mut total_count, mut first_s, mut last_s) = (0, i64::MAX, i64::MIN);
+        for second in seconds {
             let key = combine_hash(hash, second.cast_unsigned());
-            if let Some(count) = self.counted_failures.get(key) {
-                let taken_count = count.min(attempt_count - restated_count);
+            let count = self.counted_failures.get(key).unwrap_or(0);
+            let taken_count = count.min(max_count - total_count);
+            if taken_count > 0 {
                 self.counted_failures.insert(key, count - taken_count);
-                restated_count += taken_count;
+                total_count += taken_count;
+                (first_s, last_s) = (first_s.min(second), second);
             }
         }
-        if restated_count > 0 {
-            self.restated_counts.insert(line_key, restated_count);
-        }
-        restated_count
+        (total_count, first_s..last_s + 1)
     }
 }

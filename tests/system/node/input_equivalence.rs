@@ -59,6 +59,7 @@ const ATTEMPTS: [(&[&str], usize); 8] = [
         &[
             "{bsd} mx dovecot: imap-login: Login: user=<ops>, rip={address}",
             PAM_LINE,
+            "{bsd} mx dovecot: imap-login: Disconnected (auth failed, 1 attempts): user=<ops>, rip={address}",
         ],
         1,
     ),
@@ -219,8 +220,8 @@ fn the_same_records_give_the_same_events_on_every_route() {
     };
     for route in ROUTES {
         let get_score = || fleet.get_score(NODE, &format_address(route));
-        wait_until(RECOVERY_TIMEOUT, || get_score() >= count_failures(2));
-        assert_eq!(get_score(), count_failures(2), "{route:?} with seed {seed}");
+        wait_until(RECOVERY_TIMEOUT, || get_score() >= count_failures(3));
+        assert_eq!(get_score(), count_failures(3), "{route:?} with seed {seed}");
     }
     assert_eq!(
         fleet.get_score(NODE, ADDRESS),

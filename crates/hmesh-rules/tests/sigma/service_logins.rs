@@ -229,3 +229,12 @@ fn a_services_line_that_is_sent_again_after_a_restart_does_not_count() {
         "a restated failure counts after a restart"
     );
 }
+
+#[test]
+fn a_pair_that_is_read_again_hides_no_later_failure_of_the_service() {
+    let mut parser = create_parser();
+    let pairs = [(0, DOVECOT_PAM), (2, DOVECOT_FAILURE)].repeat(2);
+    list_failures(&mut parser, &pairs);
+    let failures = list_failures(&mut parser, &[(20, DOVECOT_FAILURE)]);
+    assert_eq!(failures.len(), 1);
+}
