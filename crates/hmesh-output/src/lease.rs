@@ -57,7 +57,7 @@ struct LeaseState {
     held_at: Option<Instant>,
     /// When the mesh was last seen to be resuming from a pause.
     resuming_at: Option<Instant>,
-    /// When a peer last began to send.
+    /// When a peer last began to send, unless it has delivered since.
     peer_started_at: Option<Instant>,
 }
 
@@ -300,6 +300,14 @@ impl Lease {
                 }
             }
             Statement::Delivered(keys) if self.is_node() => {
+                let started_at = {
+                    let mut state = self.state.lock();
+                    let is_sending = matches!(state.peers.get(&sender), Some((_, true)));
+                    state.peer_started_at.take_if(|_| is_sending)
+                };
+                if let Some(time) = started_at {
+                    (self.yield_timeout.lock()).record_peer_delivery(time.elapsed());
+                }
                 self.outbox.record_peer_deliveries(keys).await?
             }
             Statement::Delivered(_) => {}

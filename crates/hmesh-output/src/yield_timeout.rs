@@ -38,6 +38,17 @@ impl YieldTimeout {
         }
     }
 
+    /// Keeps the doublings that a peer has needed for its first delivery, which took `sending_time`.
+    pub fn record_peer_delivery(&mut self, sending_time: Duration) {
+        let is_exceeded = |count: &u32| sending_time >= MIN_YIELD_TIMEOUT * (1 << count);
+        let needed_count = (0..MAX_DOUBLING_COUNT).take_while(is_exceeded).count() as u32;
+        *self = Self {
+            own_doubling_count: needed_count
+                .min(self.own_doubling_count + self.peer_doubling_count),
+            ..Self::default()
+        };
+    }
+
     pub fn record_takeover(&mut self) {
         self.has_yielded = true;
     }
@@ -61,6 +72,17 @@ impl YieldTimeout {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_peers_delivery_keeps_only_the_doublings_that_it_has_needed() {
+        for (stall_count, sending_time_s, expected_s) in [(3, 0, 1), (3, 5, 8), (0, 5, 1)] {
+            let mut timeout = YieldTimeout::default();
+            (0..stall_count).for_each(|_| timeout.record_peer_stall());
+            timeout.record_peer_delivery(Duration::from_secs(sending_time_s));
+            timeout.reset_doublings();
+            assert_eq!(timeout.get_duration().as_secs(), expected_s);
+        }
+    }
 
     #[test]
     fn stalls_of_peers_double_the_timeout_and_only_needed_doublings_remain() {

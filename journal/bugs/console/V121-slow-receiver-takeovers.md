@@ -8,4 +8,4 @@
 
 A regression of the fix of [V62](V62-slow-takeover.md), never released. Each process doubled only its own timeout, so six nodes took 34 to 36 s and 13 connections for a mail server that greets after 5 s, and a reload reset the timeout.
 
-A process now also doubles it for each peer that stalls, and keeps it across a reload.
+A process now also doubles it for each peer that stalls, and keeps it across a reload. Nodes keep as much of it as the peer that delivered has needed.
