@@ -106,6 +106,10 @@ impl Links {
             .is_some_and(|until_ms| *until_ms > self.clock_ms)
     }
 
+    pub fn clear_backoff(&mut self, address: SocketAddr) {
+        self.backoff_until_ms.remove(&address);
+    }
+
     /// Keeps or starts a dialled link to `address`, and returns it even if it is not established.
     pub fn dial_link(&mut self, address: SocketAddr, kind: LinkKind) -> ConnectionId {
         if let Some(connection) = self.dialled.get(&address).copied() {

@@ -152,6 +152,8 @@ pub struct Link {
     /// `None` until the peer's first `Servers`.
     pub peer_reach: Option<Reach>,
     pub has_peer_console: bool,
+    /// Whether this link is closed because a shore node has sent `MirrorSilent` for its peer.
+    pub is_reported_silent: bool,
     /// The last `ReachedSites` that the shore end of a satellite link has sent.
     pub reached_sites: Option<Vec<SiteId>>,
     /// A gateway's last `OfferSketch`, until it unsubscribes.
@@ -216,6 +218,7 @@ impl Link {
             is_peer_side_incomplete: false,
             peer_reach: None,
             has_peer_console: false,
+            is_reported_silent: false,
             reached_sites: None,
             offered_sketch: None,
             is_sketch_requested: false,

@@ -97,6 +97,17 @@ fn a_vessel_leaves_a_port_that_has_lost_the_rest_of_the_shore() {
 }
 
 #[test]
+fn a_vessel_redials_a_port_that_an_isolated_mirror_has_reported_silent() {
+    for cut_delay_ms in (0..3000).step_by(430) {
+        let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2), ("vessel", 2)]);
+        fleet.run_for(cut_delay_ms);
+        fleet.network.cut_groups = [[2, 3].into(), [0, 1, fleet.console].into()];
+        fleet.run_for(CONNECTION_MS);
+        expect_timely_alerts(&mut fleet, &[0, 4, 5]);
+    }
+}
+
+#[test]
 fn a_vessel_keeps_the_only_port_that_reaches_the_console() {
     let has_alert = |unreachable_from_ports: &[HostIndex]| {
         let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1), ("vessel", 2)]);

@@ -1,5 +1,6 @@
 //! The shore links that a gateway and its standby keep.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use hmesh_api::ConnectionId;
@@ -21,6 +22,17 @@ const SITE_BACKOFF_MS: i64 = 60_000;
 const REVOKED_DIAL_INTERVAL_MS: i64 = 10_000;
 /// Its pause after the shore has confirmed the revocation. Each handshake costs a metered link 7 kB.
 const REJECTION_BACKOFF_MS: i64 = 300_000;
+
+/// The consecutive failures of the links to one shore site.
+#[derive(Default)]
+pub(super) struct SiteFailures {
+    total_count: u32,
+    /// The part of `total_count` that this node has observed itself, without `MirrorSilent` reports.
+    observed_count: u32,
+    /// The addresses whose backoff a `MirrorSilent` report has started.
+    reported_addresses: BTreeSet<SocketAddr>,
+    last_ms: i64,
+}
 
 /// Returns the first `count` addresses in `sites` that are not backed off, in the order of this vessel's mirrors.
 fn rank_mirror_addresses(context: &Context, sites: &[SiteId], count: usize) -> Vec<SocketAddr> {
@@ -48,15 +60,33 @@ fn rank_mirror_addresses(context: &Context, sites: &[SiteId], count: usize) -> V
 }
 
 impl Gateway {
-    fn is_site_backed_off(&self, context: &Context, site: &SiteId) -> bool {
-        (self.failures.get(site)).is_some_and(|(failure_count, time_ms)| {
-            *failure_count >= MAX_SITE_FAILURES && context.clock_ms - time_ms <= SITE_BACKOFF_MS
+    fn is_site_backed_off(
+        &self,
+        context: &Context,
+        site: &SiteId,
+        get_count: fn(&SiteFailures) -> u32,
+    ) -> bool {
+        (self.failures.get(site)).is_some_and(|failures| {
+            get_count(failures) >= MAX_SITE_FAILURES
+                && context.clock_ms - failures.last_ms <= SITE_BACKOFF_MS
         })
     }
 
-    /// Keeps a link to the best of `sites` that has not failed recently.
+    /// Keeps a link to the best of `sites` that has not failed recently. Reported failures do not count,
+    /// because a mirror also reports the live nodes on the other side of a network partition.
     pub(super) fn dial_any_site(&mut self, context: &mut Context, mut sites: Vec<SiteId>) {
-        sites.retain(|site| !self.is_site_backed_off(context, site));
+        sites.retain(|site| {
+            !self.is_site_backed_off(context, site, |failures| failures.observed_count)
+        });
+        if rank_mirror_addresses(context, &sites, 1).is_empty() {
+            for site in &sites {
+                if let Some(failures) = self.failures.get_mut(site) {
+                    for address in std::mem::take(&mut failures.reported_addresses) {
+                        context.links.clear_backoff(address);
+                    }
+                }
+            }
+        }
         for address in rank_mirror_addresses(context, &sites, 1) {
             self.require_satellite_link(context, address);
         }
@@ -65,7 +95,9 @@ impl Gateway {
     /// Returns the addresses of the best `count` mirrors that have not failed recently.
     fn select_mirror_addresses(&self, context: &Context, count: usize) -> Vec<SocketAddr> {
         let mut sites = context.directory.hosting_sites.clone();
-        sites.retain(|site| !self.is_site_backed_off(context, site));
+        sites.retain(|site| {
+            !self.is_site_backed_off(context, site, |failures| failures.total_count)
+        });
         // If all that offer mirrors have failed, the cause may have been the vessel's own link.
         if (sites.iter()).all(|site| context.directory.sites[site].is_dial_out()) {
             sites = context.directory.list_shore_sites();
@@ -166,8 +198,8 @@ impl Gateway {
                 .filter_map(|connection| context.links.get(*connection))
             {
                 let site = link.peer.as_ref().map(|peer| peer.site);
-                self.failures.retain(|failed, (_, time_ms)| {
-                    Some(*failed) != site || *time_ms >= link.last_received_ms
+                self.failures.retain(|failed, failures| {
+                    Some(*failed) != site || failures.last_ms >= link.last_received_ms
                 });
             }
             for address in self.select_mirror_addresses(context, REPLICA_COUNT - rank) {
@@ -196,7 +228,14 @@ impl Gateway {
     pub fn record_uplink_failure(&mut self, context: &Context, link: &Link) {
         if let Some(site) = context.directory.find_site_at(link.address) {
             let failures = self.failures.entry(site).or_default();
-            *failures = (failures.0 + 1, context.clock_ms);
+            failures.total_count += 1;
+            if link.is_reported_silent {
+                failures.reported_addresses.insert(link.address);
+            } else {
+                failures.observed_count += 1;
+                failures.reported_addresses.remove(&link.address);
+            }
+            failures.last_ms = context.clock_ms;
         }
     }
 }

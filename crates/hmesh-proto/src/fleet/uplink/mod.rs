@@ -22,6 +22,7 @@ use hmesh_identity::{NodeId, SiteId};
 pub use self::budget::UplinkBudget;
 pub use self::contact::ShoreContact;
 use self::dial_schedule::{DialSchedule, STARTING_RANK};
+use self::links::SiteFailures;
 use self::reach::{UplinkReach, select_best_reach};
 use self::side_uploads::SideUploads;
 pub use self::side_uploads::{announce_reached_sites, handle_reached_sites};
@@ -90,8 +91,7 @@ pub struct Gateway {
     search_dial_count: usize,
     /// The dials of the search that have not completed.
     search_dials: BTreeSet<ConnectionId>,
-    /// Consecutive failures and the time of the last, by shore site.
-    failures: BTreeMap<SiteId, (u32, i64)>,
+    failures: BTreeMap<SiteId, SiteFailures>,
 }
 
 /// Tells the gateways of the vessels that this node mirrored together with `mirror`, whose
@@ -118,6 +118,9 @@ pub fn handle_silent_mirror(context: &mut Context, mirror: NodeId) {
             .links
             .find_links(|link, peer| link.kind == LinkKind::Satellite && peer.node == mirror)
         {
+            if let Some(link) = context.links.get_mut(connection) {
+                link.is_reported_silent = true;
+            }
             context.close_link(connection, true);
         }
     }
