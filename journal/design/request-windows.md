@@ -56,4 +56,15 @@ The first guess was wrong: any sent message replaced a heartbeat, even if it the
 The log showed failures at intervals of 10 s, the timeout of a blocked live stream. The simulator gave each connection one message in its turn, however small, so a few hundred requests
 on the control stream kept the live stream waiting that long. In that test, small messages now share a turn on thin shore links, as they share a packet in QUIC. The older tests keep their model.
 
-On saturated processors, links still fail about 240 times. That is not traced. A link's heartbeats probably wait behind the other inputs of the node that times it.
+On saturated processors, a link's heartbeats waited behind the other inputs of the node that timed it, and a site of one node has no probes from which to measure slack.
+An input cannot have waited for longer than the thread has gone without sleep. So the node counts its running time while it sleeps for under a tenth of the time, up to 10 s.
+Time spent waiting for a processor adds nothing. The threshold of `is_busy`, a half, would delay the failover of nodes that have no queue.
+
+| use of that time (three seeds) | failed links | proof requests for each episode | verdicts for each episode | duration |
+| --- | --- | --- | --- | --- |
+| none | 235-326 | 8.3-9.3 | 2.4-2.8 | 57-65 s |
+| **it extends the node's own link timeouts** | 0 | 7.7-7.9 | 1.4-1.8 | 28-29 s |
+| heartbeats also carry it to the peers | 0 | 7.8-8.1 | 1.4-1.7 | 28-29 s |
+| it is a lower bound of the slack | 0 | 5.2-5.3 | 1.2 | 28 s |
+
+The last option repeats the least work, but also extends the waits of standbys, backpressure and repair by up to 10 s. Its effect on failover was not measured, so the narrowest one was built.

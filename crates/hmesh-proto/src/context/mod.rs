@@ -181,6 +181,7 @@ impl Context {
             self.membership.handle_stall(stall_ms);
         }
         self.links.slack_ms = self.membership.awareness.get_slack_ms();
+        self.links.saturation_ms = self.membership.processor.get_saturation_ms();
     }
 
     pub fn allocate_id(&mut self) -> u64 {

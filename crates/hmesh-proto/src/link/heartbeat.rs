@@ -221,7 +221,8 @@ impl Links {
             if link.kind == LinkKind::Satellite && is_dialled(*connection) {
                 link.time_scale = self.time_scale.get_factor().into();
             }
-            let adjusted_clock_ms = self.clock_ms - self.slack_ms.max(link.peer_slack_ms);
+            let extension_ms = (self.slack_ms.max(self.saturation_ms)).max(link.peer_slack_ms);
+            let adjusted_clock_ms = self.clock_ms - extension_ms;
             let subscribed_since_ms = subscribed_since_ms.get(connection).copied();
             let is_silent = link.is_silent(*connection, subscribed_since_ms, adjusted_clock_ms);
             if is_silent && subscribed_since_ms.is_some() && link.kind == LinkKind::Satellite {

@@ -54,6 +54,8 @@ pub struct Links {
     pub clock_ms: i64,
     /// Added to every timeout while this node sees delay.
     pub slack_ms: i64,
+    /// How long a received message may have waited behind this node's own work.
+    pub saturation_ms: i64,
     /// Measured only on a vessel.
     pub time_scale: TimeScale,
     pub oversized_count: u64,

@@ -85,5 +85,7 @@ fn a_storm_on_saturated_processors_repeats_no_work() {
     // A run ends soon after its last action.
     (scenario.actions).push((STORM_MS + OVERLOAD_MS, Action::BackUpDisks));
     scenario.processor_bytes_per_ms = Some(150);
-    assert_bounded_work(run_scenario(&scenario));
+    let report = run_scenario(&scenario);
+    assert_eq!(report.counters["link_failures"], 0);
+    assert_bounded_work(report);
 }

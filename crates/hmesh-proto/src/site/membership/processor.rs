@@ -4,8 +4,13 @@ use std::collections::VecDeque;
 
 use hmesh_api::ProcessorTime;
 
+use super::MAX_SLACK_MS;
+
 /// Longer than the delays that it explains. Of a longer one, only the end counts.
 const HISTORY_MS: i64 = 3000;
+/// A thread that sleeps has no queued input. With this weight, one that sleeps for a tenth of the
+/// time is not saturated.
+const SLEEP_WEIGHT: i64 = 9;
 
 /// The thread's use of its processor in an interval. The rest of the interval was sleep, or a stop.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -43,16 +48,30 @@ impl ProcessorUse {
 pub struct ProcessorHistory {
     /// The monotonic time of each reading, oldest first.
     readings: VecDeque<(i64, ProcessorTime)>,
+    /// The running time less [`SLEEP_WEIGHT`] times the sleep, kept within 0 and [`MAX_SLACK_MS`].
+    saturation_us: i64,
 }
 
 impl ProcessorHistory {
     pub fn record_reading(&mut self, monotonic_ms: i64, time: ProcessorTime) {
+        if let Some((previous_ms, previous)) = self.readings.back() {
+            let running_us = time.running_us - previous.running_us;
+            let waiting_us = time.waiting_us - previous.waiting_us;
+            let sleep_us = (1000 * (monotonic_ms - previous_ms) - running_us - waiting_us).max(0);
+            self.saturation_us = (self.saturation_us + running_us - SLEEP_WEIGHT * sleep_us)
+                .clamp(0, 1000 * MAX_SLACK_MS);
+        }
         self.readings.push_back((monotonic_ms, time));
         while (self.readings.get(1))
             .is_some_and(|(time_ms, _)| monotonic_ms - time_ms >= HISTORY_MS)
         {
             self.readings.pop_front();
         }
+    }
+
+    /// Returns how long the thread's own work has saturated it, and so may have delayed a queued input.
+    pub fn get_saturation_ms(&self) -> i64 {
+        self.saturation_us / 1000
     }
 
     /// Returns the use in the shortest recorded interval that covers the last `duration_ms`.
@@ -74,6 +93,27 @@ impl ProcessorHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn saturation_grows_with_uninterrupted_running_time_and_ends_with_sleep() {
+        let mut history = ProcessorHistory::default();
+        let (mut monotonic_ms, mut time) = (0, ProcessorTime::default());
+        history.record_reading(monotonic_ms, time);
+        for (elapsed_ms, running_ms, waiting_ms, expected_ms) in [
+            (5000, 0, 5000, 0),
+            (5000, 4000, 0, 0),
+            (2000, 2000, 0, 2000),
+            (2000, 500, 1500, 2500),
+            (60_000, 60_000, 0, MAX_SLACK_MS),
+            (1200, 0, 0, 0),
+        ] {
+            monotonic_ms += elapsed_ms;
+            time.running_us += 1000 * running_ms;
+            time.waiting_us += 1000 * waiting_ms;
+            history.record_reading(monotonic_ms, time);
+            assert_eq!(history.get_saturation_ms(), expected_ms, "{time:?}");
+        }
+    }
 
     #[test]
     fn only_work_that_would_also_occupy_the_other_host_counts_as_busy() {
