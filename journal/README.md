@@ -7,6 +7,9 @@
 | area | file | subject |
 | --- | --- | --- |
 | Detection | [gaps](design/gaps.md) | one treatment of the copies that a decider lacks |
+|  | [deferred-candidates](design/deferred-candidates.md) | an undecided episode is kept and retried |
+|  | [aliases-and-marks](design/aliases-and-marks.md) | a witness's copies under other hosts and identities |
+|  | [request-windows](design/request-windows.md) | overload creates no work |
 |  | [asking-for-copies](design/asking-for-copies.md) | a decider asks flooded nodes, and no longer guesses |
 |  | [awaiting-copies](design/awaiting-copies.md) | no timeout counts as "no copies", and a lag becomes visible |
 |  | [flood-backups](design/flood-backups.md) | many small backups, or following the whole withheld log |
@@ -41,6 +44,7 @@
 |  | [backtest](design/backtest.md) | where a backtest runs |
 |  | [pack-transfer](design/pack-transfer.md) | a pack crosses an uplink once |
 | Inputs | [file-input](design/file-input.md) | a file input for which reading twice is harmless |
+|  | [pam-and-service-lines](design/pam-and-service-lines.md) | whether PAM's line or the service's counts |
 |  | [declared-host](design/declared-host.md) | counting the equal lines of several servers |
 |  | [declared-format](design/declared-format.md) | one parser for a source, in place of guesses |
 |  | [pack-parsers](design/pack-parsers.md) | a new log format without a release |
@@ -56,6 +60,7 @@
 |  | [node-runtime](design/node-runtime.md) | the node's threads |
 |  | [assumptions-inputs-rules](design/assumptions-inputs-rules.md) | inputs and rules against their specifications |
 | Console | [console-state](design/console-state.md) | cursors, ids, tombstones and deliveries |
+|  | [limits-of-automatic-blocks](design/limits-of-automatic-blocks.md) | a limit counts only the blocks in force |
 |  | [outputs](design/outputs.md) | what an output may call delivered |
 |  | [one-sender](design/one-sender.md) | one sender for each message, among consoles and nodes |
 |  | [blocks](design/blocks.md) | blocking an address on every firewall |
@@ -67,6 +72,8 @@
 |  | [entity-lookups](design/entity-lookups.md) | asking the fleet about an entity |
 |  | [alert-store](design/alert-store.md) | the alert store and its search |
 | Replication | [tree](design/tree.md) | the tree that carries a site's logs |
+|  | [completeness](design/completeness.md) | when an answer may claim to be complete |
+|  | [substitute-servers](design/substitute-servers.md) | servers that only some peers reach |
 |  | [broadcast-or-owners](design/broadcast-or-owners.md) | broadcast to the site, or send to a key's owners |
 |  | [leaves](design/leaves.md) | only a site's holders store its evidence |
 |  | [replication-cost](measurements/replication-cost.md) | the cost of replicating a contribution |
@@ -96,6 +103,7 @@
 |  | [congestion-control](design/congestion-control.md) | congestion control over a satellite |
 |  | [slow-links](design/slow-links.md) | slow and metered links |
 | Storage | [signed-formats](design/signed-formats.md) | 0.3's formats, which a 0.2.3 vessel must survive |
+|  | [confirmed-deletion](design/confirmed-deletion.md) | nothing is deleted early without confirmed copies |
 |  | [upgrade](design/upgrade.md) | upgrading from 0.1 |
 |  | [log-store](design/log-store.md) | the WAL and the segments |
 |  | [archives](design/archives.md) | old evidence on a few nodes |

@@ -4,15 +4,15 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
-| [Console](#console) | 42 | 7 | 0 | 0 |
-| [Detection](#detection) | 84 | 13 | 13 | 13 |
-| [Inputs](#inputs) | 126 | 14 | 0 | 0 |
-| [Network](#network) | 38 | 1 | 1 | 1 |
-| [Rules](#rules) | 50 | 3 | 1 | 0 |
-| [Storage](#storage) | 74 | 3 | 1 | 0 |
-| [Test tools](#test-tools) | 1 | 0 | 1 | 0 |
-| [Trust](#trust) | 28 | 4 | 0 | 2 |
-| all | 443 | 45 | 17 | 16 |
+| [Console](#console) | 68 | 7 | 15 | 4 |
+| [Detection](#detection) | 101 | 13 | 17 | 16 |
+| [Inputs](#inputs) | 137 | 14 | 9 | 0 |
+| [Network](#network) | 43 | 1 | 5 | 0 |
+| [Rules](#rules) | 53 | 3 | 1 | 0 |
+| [Storage](#storage) | 81 | 3 | 3 | 2 |
+| [Test tools](#test-tools) | 1 | 0 | 1 | 1 |
+| [Trust](#trust) | 48 | 4 | 8 | 2 |
+| all | 532 | 45 | 59 | 25 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -25,6 +25,25 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
+| [V110](console/V110-reopening-is-not-withdrawn.md) | a vessel keeps a reopening that the console no longer derives | W | open |
+| [V132](console/V132-second-mute-hides-a-break-in.md) | a second mute hides a break-in that happened between two mutes | L | open |
+| [V135](console/V135-guarded-close-covers-a-late-login.md) | a guarded close covers an unseen login that is dated before the alert's last event | L | open |
+| [V139](console/V139-missing-sites-omits-an-incomplete-site.md) | `/v1/entity` omits an incomplete site from `missing_sites` once the entity has an event there | P | open |
+| [T68, J7](console/T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | partly fixed |
+| [T612](console/T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | partly fixed |
+| [V58](console/V58-problem-lost-after-restore.md) | after a console's restore, a problem's end and its next start are never sent | L | partly fixed |
+| [V62](console/V62-slow-takeover.md) | an output's takeover takes 11 s if the sender's receiver drops packets | P | partly fixed |
+| [V66](console/V66-unblock-lifts-other-blocks.md) | Unblock lifts blocks that the analyst did not mean | L | partly fixed |
+| [V69](console/V69-pasted-values-find-nothing.md) | lookups and searches find nothing for values as people paste them, or as the log has them | W | partly fixed |
+| [V71](console/V71-finding-omits-later-hosts.md) | a finding's page omits a second compromised host, and the search does not find it | W | partly fixed |
+| [V75](console/V75-audit-lost-at-sigterm.md) | the audit record of a request that completes during a stop reaches no output | L | partly fixed |
+| [V77](console/V77-slow-clock-mutes-an-attack.md) | a decider's slow clock mutes an attack that follows the unmute | L | partly fixed |
+| [V87](console/V87-stale-close-on-another-store.md) | after a refill or failover, a stale close succeeds and closes an unseen alert | L | partly fixed |
+| [V103](console/V103-reopening-misses-vessel.md) | an incident that reopens ashore stays closed on its vessel | W | partly fixed |
+| [V121](console/V121-slow-receiver-takeovers.md) | senders abandon connections to a slow receiver in turn | P | partly fixed |
+| [V123](console/V123-crew-mute-hides-reopenings.md) | after any mute by the crew, a reopening ashore never reaches the vessel | W | partly fixed |
+| [V131](console/V131-upgrade-reopens-a-closed-incident.md) | upgrading the console first reopens closed incidents for an account that the close covered | W | partly fixed |
+| [V134](console/V134-foreign-domain-finds-own-host.md) | a search for `mail.evil.example` finds every incident on the fleet's host `mail` | W | partly fixed |
 | [J2](console/J2-alert-store-repair.md) | a damaged alert store loses triage, and outputs send everything again | L | limit |
 | [J3](console/J3-lost-udp-alert.md) | a lost `syslog+udp` alert is recorded as delivered | L | limit |
 | [T318](console/T318-stable-id-changes-after-refill.md) | an incident's `stable_id` can change after a refill | P | limit |
@@ -45,7 +64,6 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T61](console/T61-verification-reopens-incident.md) | verifying a sampled alert reopens its closed incident | W | fixed |
 | [T62](console/T62-failing-alerts-block-output.md) | alerts that a receiver fails on block the others | H | fixed |
 | [T67](console/T67-long-poll-after-full-disk.md) | after a full disk, a long poll sleeps through stored alerts | W | fixed |
-| [T68, J7](console/T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | fixed |
 | [T81](console/T81-expired-mute.md) | a mute that has ended hides later alerts about earlier events | L | fixed |
 | [T82](console/T82-watchlist-filled-by-alerts.md) | entities with alerts push a one-source attacker off the watchlist | W | fixed |
 | [T83](console/T83-rename-undoes-triage.md) | renaming a rule reopens closed incidents and ends mutes | W | fixed |
@@ -65,7 +83,6 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T560](console/T560-domain-with-two-dots.md) | a domain that ends in `..` has an empty entity page | W | fixed |
 | [T581](console/T581-syslog-output-stays-in-long-hold.md) | after one slow delivery, a syslog output behind a proxy with an idle timeout under 4 s confirms nothing | H | fixed |
 | [T582](console/T582-quarantine-outlasts-upgrade.md) | a verdict that an earlier release quarantined stays quarantined after the upgrade | L | fixed |
-| [T612](console/T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | fixed |
 | [T650](console/T650-late-reply-undoes-move.md) | a late reply for the previous incident undoes a move on the analysts' page | P | fixed |
 | [T651](console/T651-double-click-test.md) | the browser test of a double click fails if the fleet's warning ends during the click | P | fixed |
 | [T696](console/T696-mute-is-dated-in-the-future.md) | a mute has no effect if its incident was annotated while a console's clock was ahead | W | fixed |
@@ -74,6 +91,34 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [Lead](console/lead-output-first-address.md) | a UDP output tries only the first address of its host | L | fixed |
 | [Lead](console/lead-retroactive-after-refill.md) | `retroactive` changes after a console's refill | W | fixed |
 | [Lead](console/lead-sigbus-on-full-disk.md) | a start on a full disk with 1 KiB blocks dies without a log line | H | fixed |
+| [V4](console/V4-undelivered-findings-deleted.md) | a node deletes findings that its output has not delivered, and counts nothing | L | fixed |
+| [V20](console/V20-splunk-truncation-blocks.md) | a Splunk output blocks the console's thread for up to 32 s | H | fixed |
+| [V23](console/V23-long-incident.md) | storing an alert reads every alert of its incident | P | fixed |
+| [V49](console/V49-notes-miss-second-vessel.md) | notes, state and mutes never reach the second vessel of an incident | L | fixed |
+| [V59](console/V59-refused-recipient.md) | one refused recipient stops an e-mail to all, and strict servers refuse the EHLO name | L | fixed |
+| [V60](console/V60-two-senders-after-pause.md) | after one pause, two consoles both send every message, and a standby repeats its peer's | W | fixed |
+| [V61](console/V61-reload-repeats-messages.md) | a reload repeats messages that the receiver has accepted | W | fixed |
+| [V63](console/V63-break-in-after-a-mute.md) | after a mute has ended, a new break-in stays in a closed, muted incident | L | fixed |
+| [V64](console/V64-close-hides-a-login.md) | a closed incident hides a login to another account or host, and a bulk close swallows a new site | L | fixed |
+| [V65](console/V65-reopened-incident-is-buried.md) | a reopened incident keeps its old row | W | fixed |
+| [V67](console/V67-block-state-on-the-page.md) | the page shows lifted blocks as in force, and the reverse | W | fixed |
+| [V68](console/V68-unconfirmed-evidence-called-revoked.md) | a vessel's page calls genuine evidence "Revoked" | W | fixed |
+| [V70](console/V70-unmute-names-wrong-rule.md) | Unmute records the wrong rule, and the mute stays | W | fixed |
+| [V72](console/V72-small-faults-of-the-page.md) | small faults of the page | P | fixed |
+| [V76](console/V76-refill-mutes-an-open-incident.md) | a refill turns an open incident into a muted one, and its alert is never sent | L | fixed |
+| [V80](console/V80-audit-starved-by-peer.md) | a busy console or node keeps its peer's audit records from the output | H | fixed |
+| [V82](console/V82-mute-misses-vessel.md) | a mute or unmute reaches a vessel only through that vessel's incident | L | fixed |
+| [V83](console/V83-refill-closes-a-reopened-incident.md) | a refill closes an incident that a new site had reopened | W | fixed |
+| [V86](console/V86-retroactive-alert-hides-a-reopening.md) | no output is told of a reopening if a retroactive alert has joined the incident | L | fixed |
+| [V88](console/V88-follower-misses-changes-after-a-failover.md) | after the console changes its holder of a site, a closed incident never learns of that site's events | L | fixed |
+| [V93](console/V93-cross-site-request-over-http.md) | behind a proxy without TLS, another site's page acts as the single sign-on user | S | fixed |
+| [V101](console/V101-notes-miss-newest-incident.md) | a note, state or assignee reaches only one of a vessel's incidents | L | fixed |
+| [V102](console/V102-muted-block-listed-as-applied.md) | a vessel is listed as applying an automatic block that its crew's mute suppresses | W | fixed |
+| [V107](console/V107-output-of-expired-node.md) | the outputs of a node whose certificate has expired never start | L | fixed |
+| [V111](console/V111-close-of-a-fresh-incident-refused.md) | a close of an incident is refused in its first seconds, although no event has followed | P | fixed |
+| [V124](console/V124-returning-node-repeats-mail.md) | a node that returns while one recipient is deferred mails the others again | P | fixed |
+| [V130](console/V130-repeated-logins-hide-a-host.md) | 256 later logins hide an entity's login to another host | L | fixed |
+| [V133](console/V133-one-close-sends-several-updates.md) | one close of an incident with over 32 accounts and hosts sends several updates | P | fixed |
 
 ## Detection
 
@@ -85,13 +130,17 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N65](detection/N65-simulated-p99-near-faults.md) | in the simulator, the p99 of alerts in a site or just after a fault can exceed 5 s | P | open |
 | [N80](detection/N80-stuck-owner-holds-alerts-by-node.md) | an owner or a holder that answers no request holds alerts by node back | P | open |
 | [N83](detection/N83-flapping-link-delays-an-alert-by-node.md) | a request for copies took 5.7 s while a link was flapping | P | open |
-| [N140](detection/N140-copies-of-events-that-no-rule-recorded.md) | copies of events that their first node did not record are a second source | W | open |
 | [N151](detection/N151-verdicts-wait-on-a-thin-link.md) | a port's verdicts took 27 s to reach the console over a thin link | P | open |
 | [N152](detection/N152-further-simulator-seeds.md) | four of 250 seeds from 3000 on break a promise | W | open |
 | [N160](detection/N160-new-route-found-after-the-probe-timeout.md) | a side that needs over 2 s to find a route takes a connected site for unreachable | W | open |
 | [N161](detection/N161-mirror-answers-before-its-backlog.md) | a node that has just become a vessel's mirror answers without the vessel's recent events | W | open |
 | [N241](detection/N241-open-nodes-saturate-in-the-dense-fleet.md) | in the dense fleet the open nodes saturate, and alerts are minutes late | P | open |
-| [N242](detection/N242-failing-seeds-of-0.3.3.md) | six new seeds break a promise on 0.3.3 | W | open |
+| [V125](detection/V125-missed-episode-of-two-vessels.md) | an episode of two vessels raises no alert in one simulated seed | L | open |
+| [V127](detection/V127-untraced-seeds-of-0.3.4.md) | four simulated seeds break a promise on 0.3.4 | W | open |
+| [V128](detection/V128-slow-alerts-among-200-nodes.md) | the slowest alert among 200 nodes with faults takes over 8 s | P | open |
+| [V141](detection/V141-storm-on-thin-links-delays-other-rules.md) | a storm on thin shore links delays another rule's alerts | P | open |
+| [V142](detection/V142-two-relay-names.md) | one host's events under two different relay names pass for two hosts | W | open |
+| [N242](detection/N242-failing-seeds-of-0.3.3.md) | six new seeds break a promise on 0.3.3 | W | partly fixed |
 | [N81](detection/N81-relay-drops-toward-a-server.md) | a relay that silently drops one node's entries can hide a copy from the ring | W | partly fixed |
 | [N110](detection/N110-marginal-failover-latency.md) | the simulated p99 after the loss of an uplink's mirror is at its test's limit | P | partly fixed |
 | [N121](detection/N121-metered-vessel-after-a-failure.md) | beyond a vessel's daily budget, cross-site alerts take up to 16 s after a failure | P | partly fixed |
@@ -105,6 +154,9 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed |
 | [T661](detection/T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed |
 | [U2](detection/U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | partly fixed |
+| [V8](detection/V8-alias-in-another-site.md) | a site takes a relay's name for a second host, although another site has the originals | W | partly fixed |
+| [V17](detection/V17-proof-requests-collapse.md) | proof requests time out behind their own stale answers | H | partly fixed |
+| [V137](detection/V137-refuted-alias-hides-an-episode.md) | a refuted witness by host hides a true episode while the site with the originals is unreachable | W | partly fixed |
 | [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | limit |
 | [J6](detection/J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit |
 | [J14](detection/J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | limit |
@@ -118,6 +170,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T309](detection/T309-upgrade-within-one-second.md) | one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part | W | limit |
 | [T770](detection/T770-copies-derived-before-the-thinned-logs.md) | a new rule derives copies from a time whose withheld originals stay unpublished | W | limit |
 | [U5](detection/U5b-copy-as-second-source.md) | a copy can pass for a second source | W | limit |
+| [N140](detection/N140-copies-of-events-that-no-rule-recorded.md) | copies of events that their first node did not record are a second source | W | fixed |
 | [N101](detection/N101-unknown-pack-clears-retroactive.md) | an old episode is not marked retroactive if a revoked operator's pack matched its events | W | fixed |
 | [N102](detection/N102-saturated-site-looks-cut-off.md) | a request for copies gives up on a saturated site whose link is reconnecting | W | fixed |
 | [N136](detection/N136-evidence-that-is-not-followed.md) | some evidence of an alert is not followed | L | fixed |
@@ -202,11 +255,36 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N172](detection/N172-late-event-of-an-old-finding.md) | a late event does not bring an old finding into scope | L | fixed |
 | [N173](detection/N173-declared-copies-hide-a-finding.md) | declared copies of some events hide a finding | L | fixed |
 | [N174](detection/N174-ended-previews-displace-the-present-one.md) | ended previews displace the present one at a mirror | L | fixed |
+| [V6](detection/V6-episode-left-to-nobody.md) | a site leaves an episode to the ring, and the ring leaves it to the site | L | fixed |
+| [V7](detection/V7-reload-takes-an-alias-for-a-host.md) | a restart or a publication raises false alerts from one host's events | W | fixed |
+| [V9](detection/V9-summary-before-the-watch.md) | the ring counts a repeat summary beside its full copies | W | fixed |
+| [V10](detection/V10-summary-as-second-source.md) | a repeat summary passes for a second source | W | fixed |
+| [V11](detection/V11-truncated-log-report.md) | after eight restarts, a node's report of its logs is truncated and taken for whole | W | fixed |
+| [V12](detection/V12-rules-test-counts-a-summary-twice.md) | `rules test` counts a repeat summary beside its full copies | W | fixed |
+| [V13](detection/V13-site-local-alert-not-marked.md) | a false alert of a port's site-local entity is never marked | W | fixed |
+| [V14](detection/V14-follower-of-a-marked-alert.md) | an alert that is marked as single-source raises an unmarked follower | W | fixed |
+| [V15](detection/V15-late-event-outside-an-old-episode.md) | a late event outside an old episode raises it, and a restart changes the result | W | fixed |
+| [V16](detection/V16-requests-dropped-before-a-handshake.md) | requests for copies are dropped before a handshake, and never sent again | P | fixed |
+| [V18](detection/V18-roles-move-under-their-own-load.md) | busy nodes and sites give up their roles, and their successors load everything again | H | fixed |
+| [V19](detection/V19-heal-repeats-all-watches.md) | a heal repeats all watches at once, and overflows the send queue | H | fixed |
+| [V21](detection/V21-audits-pin-watches.md) | watches that await an audit fill the table | P | fixed |
+| [V22](detection/V22-nested-rule-starts-a-watch-for-each-window.md) | one address under a nested rule starts 10,000 watches | P | fixed |
+| [V89](detection/V89-small-server-denies-copies.md) | a server that has deleted old evidence answers that its site has no copies | W | fixed |
+| [V109](detection/V109-standbys-repeat-a-busy-decider.md) | standbys repeat the work of a decider that is only busy | P | fixed |
 
 ## Inputs
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
+| [J3](inputs/J3-oversized-relp-message.md) | an oversized RELP message is answered OK | L | partly fixed |
+| [V52](inputs/V52-rival-case-chooses-address.md) | a client's text chooses the address when two cases of a parser hold | S | partly fixed |
+| [V53](inputs/V53-pam-failure-before-login.md) | successful mail logins count as failures | W | partly fixed |
+| [V55](inputs/V55-headerless-line-counts-twice.md) | a line without a header counts twice after its parser's time is corrected | W | partly fixed |
+| [V57](inputs/V57-wrong-time-or-fields.md) | eleven kinds of supported lines get a wrong time or address, or no fields | W | partly fixed |
+| [V73](inputs/V73-relay-takes-first-word.md) | Postfix, PAN-OS, MikroTik and Snare give no evidence through the documented RELP action | L | partly fixed |
+| [V79](inputs/V79-pam-pair-in-two-files.md) | a failed mail login counts twice if PAM and the service write to different files | W | partly fixed |
+| [V91](inputs/V91-sssd-after-rotation.md) | after each rotation, successful SSSD logins count as failures | W | partly fixed |
+| [V114](inputs/V114-pam-pair-at-second-node.md) | a mail host's failures count twice at a second node | W | partly fixed |
 | [T88](inputs/T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | limit |
 | [J10](inputs/J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | limit |
 | [J11](inputs/J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | limit |
@@ -221,7 +299,6 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T850](inputs/T850-replaced-export-loses-last-line.md) | a file without a last newline that replaces a shorter copy can lose its last line | L | limit |
 | [U5](inputs/U5-equal-messages-of-different-hosts.md) | equal messages of different hosts are merged | W | limit |
 | [Lead](inputs/lead-syslog-ng-escapes.md) | syslog-ng's JSON doubles a line that is not UTF-8 | W | limit |
-| [J3](inputs/J3-oversized-relp-message.md) | an oversized RELP message is answered OK | L | fixed |
 | [J12](inputs/J12-half-written-line.md) | a half-written last line counts after a delay | W | fixed |
 | [K1](inputs/K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed |
 | [K2](inputs/K2-undated-copies.md) | undated or relayed lines count twice | W | fixed |
@@ -347,14 +424,30 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [U4](inputs/U4-refused-commit.md) | faults of an earlier refused commit | W | fixed |
 | [Leads](inputs/lead-doubled-logs.md) | logs were doubled under `nocreate` with `compress`, and under rsync, with changes of the zone | W | fixed |
 | [Lead](inputs/lead-file-read-errors.md) | a read error drops an archive, and zeros after half a line join two lines | L | fixed |
+| [V50](inputs/V50-preview-ignores-framing.md) | one web request makes a node ignore another host's failed logins | S | fixed |
+| [V51](inputs/V51-replay-in-utc.md) | after a restart or reload, a file outside UTC counts 11 or 3 events for 6 | W | fixed |
+| [V54](inputs/V54-sign-in-counts-twice.md) | Entra sign-ins, and Dovecot failures under another PAM service, count twice | W | fixed |
+| [V56](inputs/V56-removed-input-keeps-sender.md) | a removed `syslog_tcp` input keeps accepting a busy sender | S | fixed |
+| [V74](inputs/V74-relayed-copy-counts-twice.md) | a MikroTik line counts twice by file and by RELP | W | fixed |
+| [V92](inputs/V92-undated-ecs-line.md) | OTLP records with an equal, undated ECS line count once a second | W | fixed |
+| [V112](inputs/V112-spray-of-pam-service.md) | a password spray against a service with PAM does not alert | W | fixed |
+| [V113](inputs/V113-pam-failures-dropped.md) | PAM's failures are dropped although no line of the service replaces them | W | fixed |
+| [V115](inputs/V115-header-zone-merges-events.md) | a line whose zone comes from its header cancels an equal message one offset later | W | fixed |
+| [V116](inputs/V116-replay-cancels-failures.md) | after a restart, the replay of auth.log cancels failures that never counted | W | fixed |
+| [V120](inputs/V120-wrapped-sign-in-counts-twice.md) | a wrapped Entra sign-in counts twice across the upgrade | W | fixed |
+| [V122](inputs/V122-traefik-private-client.md) | Traefik's client is the forged entry if all forwarded addresses are private | W | fixed |
 
 ## Network
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N222](network/N222-duplicate-verdicts-fill-a-downlink-with-blocks.md) | under overload, automatic blocks fill a vessel's downlink | P | open |
 | [K51](network/K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed |
+| [V36](network/V36-tcp-fallback-servers.md) | the TCP fallback leaves a console or plant offline unless the seeds are the port's servers | H | partly fixed |
+| [V96](network/V96-root-without-holders-keeps-only-copy.md) | a root that reaches all leaves but no holder keeps the only copy of its events | L | partly fixed |
+| [V97](network/V97-split-holders-hide-alerts.md) | with two holders cut from the other three, attacks at connected leaves give no alert | W | partly fixed |
+| [V105](network/V105-gateway-route-failover.md) | a gateway that loses its route ashore delays alerts by 8 s, and five such holders by 22 s | P | partly fixed |
 | [K32](network/K32-cloned-key.md) | two processes with one key hide the attacks that span them | W | limit |
+| [N222](network/N222-duplicate-verdicts-fill-a-downlink-with-blocks.md) | under overload, automatic blocks fill a vessel's downlink | P | fixed |
 | [J9](network/J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed |
 | [K24](network/K24-gateway-without-route.md) | a node without a route to the shore keeps its role | L | fixed |
 | [K25](network/K25-expired-gateway.md) | a gateway with an expired certificate keeps its role | L | fixed |
@@ -393,6 +486,10 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [U1](network/U1-site-splits-after-new-addresses.md) | a site splits when its nodes change their addresses | L | fixed |
 | [Lead](network/lead-ping-amplification.md) | an unauthenticated ping gets twelve times its size back | S | fixed |
 | [N240](network/N240-congested-sites-leave-all-duties-to-one.md) | congested shore sites leave all duties to the last one that is not | P | fixed |
+| [V32](network/V32-console-upgraded-first.md) | a console that is upgraded first gets no alert from ports on 0.2.3 | H | fixed |
+| [V99](network/V99-site-live-without-servers.md) | a site whose servers are unreachable counts as live, and neither its other nodes nor its mirrors are used | P | fixed |
+| [V104](network/V104-split-mirrors-hide-vessel.md) | a vessel's episodes wait for the heal if the sites of its mirrors do not reach each other | P | fixed |
+| [V106](network/V106-console-opens-unreachable-servers.md) | a console that reaches more nodes than the seeds makes them servers that no port can dial | L | fixed |
 
 ## Rules
 
@@ -452,15 +549,23 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T790](rules/T790-late-return-raises-old-alerts.md) | after a rule's late return, one late event raises the cross-site alerts of its whole absence | W | fixed |
 | [T791](rules/T791-rollback-evaluates-other-rules.md) | the rollback of one rule raises old alerts of another, whose threshold was lowered | W | fixed |
 | [T860](rules/T860-second-rollback.md) | a second rollback evaluates the late events of the first absence again | W | fixed |
+| [V46](rules/V46-documented-rule-pools-vessels.md) | the documented `respond` rule pools 10.0.0.5 of two vessels | W | fixed |
+| [V47](rules/V47-never-block-ignores-lines.md) | `never_block.txt` silently ignores ranges, wildcards and two addresses on a line | W | fixed |
+| [V119](rules/V119-never-block-refuses-valid-values.md) | `never_block.txt` refuses a MAC address or a name that contains an address | P | fixed |
 
 ## Storage
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N221](storage/N221-wiped-vessel-serves-partial-blocks.md) | a wiped vessel serves an empty and then a partial list of blocks | P | partly fixed |
+| [V126](storage/V126-refill-never-starts.md) | an emptied vessel got no refill in two simulated runs | L | open |
+| [V138](storage/V138-wiped-seed-claims-completeness.md) | a wiped seed that meets no member answers 0 with `complete: true` | W | open |
+| [V1](storage/V1-stand-ins-delete-unarchived-evidence.md) | stand-ins delete evidence that no archive has | L | partly fixed |
+| [V3](storage/V3-side-of-leaves-fills-its-disks.md) | a cut-off side of leaves fills its disks with history, and misses attacks | P | partly fixed |
+| [V26](storage/V26-empty-score-claims-completeness.md) | `/v1/score` is 0 with `complete: true`, in five ways | W | partly fixed |
 | [J4](storage/J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | limit |
 | [T250](storage/T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | limit |
 | [T551](storage/T551-emptied-vessel-serves-partial-scores.md) | an emptied vessel without an uplink serves scores that lack its earlier evidence | W | limit |
+| [N221](storage/N221-wiped-vessel-serves-partial-blocks.md) | a wiped vessel serves an empty and then a partial list of blocks | P | fixed |
 | [J1](storage/J1-trusted-after-a-day.md) | a node trusts its own wrong clock after 24 hours | L | fixed |
 | [J5](storage/J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | fixed |
 | [K14](storage/K14-later-formats.md) | records of a later format are quarantined or skipped | L | fixed |
@@ -535,11 +640,18 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [Lead](storage/lead-stale-wal-blocks.md) | blocks of an older WAL pass the checksums | L | fixed |
 | [N210](storage/N210-expired-verdicts-circulate.md) | expired verdicts circulate between nodes, so their disks grow without limit | H | fixed |
 | [N211](storage/N211-expired-records-stay-in-memory.md) | the records of expired entities stay in memory | P | fixed |
+| [V2](storage/V2-growth-deletes-history.md) | archives over 80% delete the history as soon as three larger nodes join | L | fixed |
+| [V25](storage/V25-partial-lookups-claim-completeness.md) | after one cut, lookups answer "0 events" and name nothing as missing | W | fixed |
+| [V27](storage/V27-flooded-score-claims-completeness.md) | a flooded key's score is too low with `complete: true` | W | fixed |
+| [V28](storage/V28-score-omits-own-events.md) | a leaf's score omits the events that it has just acknowledged | W | fixed |
+| [V95](storage/V95-confirmed-time-keeps-old-error.md) | a corrected clock error stays in the confirmed time, so one site's later wrong clock deletes its evidence | L | fixed |
+| [V108](storage/V108-storm-stops-expiry-of-verdicts.md) | a storm stops the expiry of verdicts | P | fixed |
 
 ## Test tools
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
+| [V129](test-tools/V129-stage-rows-exceed-the-total.md) | the `stage_…` rows of `hmesh bench promises` can exceed the total latency by minutes | W | open |
 | [J18](test-tools/J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed |
 | [N120](test-tools/N120-outage-check-exhausts-memory.md) | the outage benchmark exhausts the machine's memory after a long production run | P | fixed |
 
@@ -547,12 +659,22 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N220](trust/N220-block-returns-after-unblock.md) | an automatic block that is dated ahead returns after its unblock | P | open |
-| [N230](trust/N230-node-revoked-while-down-stays-ready.md) | a node that was revoked while it was down stays ready, if it can dial no other site | P | open |
+| [V118](trust/V118-wiped-first-port-serves-empty-list.md) | a wiped port whose `mesh.sites` lists no other shore site serves an empty block list | W | open |
+| [V136](trust/V136-deleted-response-logs-are-not-fetched-again.md) | after `duration` is lowered and restored, one process serves a partial list of blocks | L | open |
+| [V29](trust/V29-empty-block-list.md) | shore nodes with empty disks serve an empty block list | L | partly fixed |
+| [V37](trust/V37-voided-renewal.md) | a voided renewal is shown as done, and never repeated | W | partly fixed |
+| [V40](trust/V40-manual-steps.md) | five steps of the manual do not work as printed | P | partly fixed |
+| [V44](trust/V44-small-proof-blocks-nothing.md) | a verified alert of 50 events at busy collectors blocks nothing | L | partly fixed |
+| [V45](trust/V45-suppression-ends-before-block.md) | muted and single-source alerts block after `duration` is raised, or `respond` is added | W | partly fixed |
+| [V78](trust/V78-future-command-reverses-order.md) | one block dated by a fast clock reverses later commands of other values | L | partly fixed |
+| [V85](trust/V85-clock-step-drops-blocks.md) | a node whose clock steps ahead serves an empty block list | W | partly fixed |
+| [V98](trust/V98-leaf-clock-vote.md) | two holders with fast clocks make leaves with right clocks serve an empty block list | W | partly fixed |
 | [N135](trust/N135-attested-evidence.md) | one node attests the evidence of an alert | S | limit |
 | [T40](trust/T40-revoked-server.md) | a revoked server confirms commands that never leave it | S | limit |
 | [T301](trust/T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | limit |
 | [T303](trust/T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S | limit |
+| [N220](trust/N220-block-returns-after-unblock.md) | an automatic block that is dated ahead returns after its unblock | P | fixed |
+| [N230](trust/N230-node-revoked-while-down-stays-ready.md) | a node that was revoked while it was down stays ready, if it can dial no other site | P | fixed |
 | [K16](trust/K16-revocation-at-console.md) | revoking a node at the console loses its earlier evidence and alerts | L | fixed |
 | [K35](trust/K35-revoked-operator.md) | a revoked operator's pack stays in force after the heal | S | fixed |
 | [S1](trust/S1-new-key-retains-revoked-entries.md) | a new key on the same disk makes valid what the former key signed after its revocation | W | fixed |
@@ -581,3 +703,21 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T690](trust/T690-resent-events-match-void-entries.md) | a renewed node drops resent events whose first copies are void | L | fixed |
 | [T691](trust/T691-authority-revocation-splits-renewed-site.md) | revoking a site authority splits a site of renewed nodes | L | fixed |
 | [Lead](trust/lead-renewal-of-revoked-key.md) | `ca renew` readmits a key that was revoked through its site authority | S | fixed |
+| [V5](trust/V5-revoked-node-acknowledges-events.md) | a revoked node acknowledges events that the fleet refuses | L | fixed |
+| [V24](trust/V24-expired-feeds-delay-blocks.md) | expired lists cost 2.4 GB, and delay each new block by 8 s | P | fixed |
+| [V30](trust/V30-applied-sites-of-late-block.md) | a cut-off vessel is listed as having applied a block that it lacks | W | fixed |
+| [V31](trust/V31-voided-blocks-stop-commands.md) | voided blocks of over 6 MiB stop every later pack | S | fixed |
+| [V33](trust/V33-revoked-key-new-name.md) | a new name on a revoked host's disk validates what the revoked key signed since | S | fixed |
+| [V34](trust/V34-mutual-revocation-size.md) | after a mutual revocation, the stolen key stays valid on a vessel | S | fixed |
+| [V35](trust/V35-console-revoked-at-empty-server.md) | revoking a lost console at its replacement undoes its blocks and unblocks | L | fixed |
+| [V38](trust/V38-audit-padded-lookup.md) | padding keeps a lookup's entity out of the audit trail | S | fixed |
+| [V39](trust/V39-block-after-mirror-failure.md) | a vessel's command takes 13 s after one mirror fails | P | fixed |
+| [V41](trust/V41-retuned-rule-lifts-blocks.md) | retuning a rule lifts blocks whose proofs still meet it | L | fixed |
+| [V42](trust/V42-block-limit-counts-verdicts.md) | the limit of automatic blocks counts verdicts, also expired ones | L | fixed |
+| [V43](trust/V43-respond-field-name.md) | `respond` on a Sigma field name or an alias reaches no firewall | L | fixed |
+| [V48](trust/V48-bouncer-stream.md) | extending a block lifts it in bouncers that add first | L | fixed |
+| [V81](trust/V81-expired-client-certificate.md) | an expired client certificate still opens connections, and a refused shipper is not counted | S | fixed |
+| [V84](trust/V84-revocation-drops-crew-notes.md) | a revocation ashore discards a cut-off crew's notes and mutes | L | fixed |
+| [V94](trust/V94-block-after-member-failure.md) | after one node fails, a second command takes 9 s to reach its neighbours | P | fixed |
+| [V100](trust/V100-revoked-decider-lifts-blocks.md) | revoking a node that only decided lifts its automatic blocks for good | L | fixed |
+| [V117](trust/V117-raised-duration-lifts-a-ban.md) | after a rule's `duration` is raised, a bouncer drops its automatic blocks at the former end | L | fixed |

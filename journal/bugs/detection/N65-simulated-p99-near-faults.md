@@ -2,7 +2,7 @@
 - Class: P
 - State: open
 - Found by: the simulator
-- Test: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: the expected failure `an_alert_by_node_is_timely_after_a_slow_member_has_stopped`. `cargo run --profile simulation -p hmesh-sim --example simulate -- --count 2000` printed "P2 is broken"
+- Test: the expected failures `an_alert_by_node_is_timely_after_a_slow_member_has_stopped` and `the_p99_under_random_faults_is_within_its_limit`. `cargo run --profile simulation -p hmesh-sim --example simulate -- --count 2000` printed "P2 is broken"
 - Cost: none, since nothing has changed
 - Remaining: those classes can exceed the 5 s of P2. None is lost
 
@@ -37,3 +37,18 @@ The fixes ran only against these seeds and `false_alerts`, and the commits that 
 
 In 600 seeds on 0.3.3, the p99 was 9.7 s inside a site, 6.6 s over a satellite and 9.7 s just after a fault. In 2,000 others, 0.3.2 had 6.6, 8.7 and 7.4 s.
 On real processes under dense faults, 33 of 117 alerts with two sources only by node took over 5 s, and up to 26 s.
+
+## The same 60 seeds on 0.3.4
+
+Their p99 now exceeds 5 s, so that assertion is an expected failure, `the_p99_under_random_faults_is_within_its_limit`, with the same seeds and limit. The checks of every promise on these seeds still apply.
+Of about 500 samples, six exceed 5 s, where 0.3.3 had two, and three are allowed. Five await copies.
+
+| seed | 0.3.3 | 0.3.4 | cause |
+| --- | --- | --- | --- |
+| 23 | 7.1 s | 7.0 s | the only shore node restarts, and the vessel needs 5 s to replace its link |
+| 44 | 5.6 s | 5.3 s | a mirror stutters |
+| 50, twice | other targets | 6.3 and 8.2 s | the faults aimed at roles hit other hosts. A port's only running node stutters, so it awaits its paused peer until that is dead |
+| 21 | other targets | 6.1 s | a port of twelve fails while the gateway is paused |
+| 11 | 4.7 s | 7.4 s | a metered vessel of one node restarts with an empty disk, and answers 2.7 s later than it did. Not traced |
+
+A shorter wait for the paused peer would pass seed 50, but permits false alerts under overload, and was not built.
