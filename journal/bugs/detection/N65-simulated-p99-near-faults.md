@@ -52,3 +52,5 @@ Of about 500 samples, six exceed 5 s, where 0.3.3 had two, and three are allowed
 | 11 | 4.7 s | 7.4 s | a metered vessel of one node restarts with an empty disk, and answers 2.7 s later than it did. Not traced |
 
 A shorter wait for the paused peer would pass seed 50, but permits false alerts under overload, and was not built.
+
+On the new seeds 5000 to 5149 the two releases are level. The p99 of 0.3.3 and 0.3.4 is 3.0 and 3.2 s in a site, 3.9 and 3.2 s ashore, 5.3 s for both by satellite, and 4.9 and 4.5 s just after a fault. Of about 1,450 samples, 12 and 9 exceed 4.5 s.
