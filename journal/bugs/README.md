@@ -5,14 +5,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 68 | 7 | 15 | 4 |
-| [Detection](#detection) | 101 | 13 | 17 | 16 |
+| [Detection](#detection) | 100 | 13 | 18 | 16 |
 | [Inputs](#inputs) | 137 | 14 | 9 | 0 |
-| [Network](#network) | 43 | 1 | 5 | 0 |
+| [Network](#network) | 44 | 1 | 5 | 0 |
 | [Rules](#rules) | 53 | 3 | 1 | 0 |
 | [Storage](#storage) | 81 | 3 | 3 | 2 |
 | [Test tools](#test-tools) | 1 | 0 | 1 | 1 |
 | [Trust](#trust) | 48 | 4 | 8 | 2 |
-| all | 532 | 45 | 59 | 25 |
+| all | 532 | 45 | 60 | 25 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -157,6 +157,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V8](detection/V8-alias-in-another-site.md) | a site takes a relay's name for a second host, although another site has the originals | W | partly fixed |
 | [V17](detection/V17-proof-requests-collapse.md) | proof requests time out behind their own stale answers | H | partly fixed |
 | [V137](detection/V137-refuted-alias-hides-an-episode.md) | a refuted witness by host hides a true episode while the site with the originals is unreachable | W | partly fixed |
+| [V18](detection/V18-roles-move-under-their-own-load.md) | busy nodes and sites give up their roles, and their successors load everything again | H | partly fixed |
 | [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | limit |
 | [J6](detection/J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit |
 | [J14](detection/J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | limit |
@@ -265,7 +266,6 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V14](detection/V14-follower-of-a-marked-alert.md) | an alert that is marked as single-source raises an unmarked follower | W | fixed |
 | [V15](detection/V15-late-event-outside-an-old-episode.md) | a late event outside an old episode raises it, and a restart changes the result | W | fixed |
 | [V16](detection/V16-requests-dropped-before-a-handshake.md) | requests for copies are dropped before a handshake, and never sent again | P | fixed |
-| [V18](detection/V18-roles-move-under-their-own-load.md) | busy nodes and sites give up their roles, and their successors load everything again | H | fixed |
 | [V19](detection/V19-heal-repeats-all-watches.md) | a heal repeats all watches at once, and overflows the send queue | H | fixed |
 | [V21](detection/V21-audits-pin-watches.md) | watches that await an audit fill the table | P | fixed |
 | [V22](detection/V22-nested-rule-starts-a-watch-for-each-window.md) | one address under a nested rule starts 10,000 watches | P | fixed |
@@ -490,6 +490,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V99](network/V99-site-live-without-servers.md) | a site whose servers are unreachable counts as live, and neither its other nodes nor its mirrors are used | P | fixed |
 | [V104](network/V104-split-mirrors-hide-vessel.md) | a vessel's episodes wait for the heal if the sites of its mirrors do not reach each other | P | fixed |
 | [V106](network/V106-console-opens-unreachable-servers.md) | a console that reaches more nodes than the seeds makes them servers that no port can dial | L | fixed |
+| [V140](network/V140-reported-port-backed-off.md) | a vessel's alerts reach no console for a minute after a split of the shore | P | fixed |
 
 ## Rules
 

@@ -105,4 +105,5 @@ A site asks each peer whose echoes are late for its `LinkState`. What went wrong
 - **"No late echo at present" was no witness.** On four links of 128 kbit/s the queues come and go, and all three seeds still had 4 declarations. A witness now needs 5 s in which its echoes waited under 200 ms.
 - **A witness whose links had failed measured nothing,** and so was prompt. A failed or new link now has no spare capacity.
 - **Two busy holders made a third look slow,** because its round trips to both were late. A busy node now reports a lag, and its answers are not timed.
+- **The question waited in the thin link's streams,** and the declaration came seconds late or not at all. It and its answer are now datagrams.
 - **Equal links with uneven duties still move.** At 128 kbit/s, in two of three seeds the sites with the most mirrors were full while another pair had room, and declared congestion. Only the links' capacities would tell that from thin links, and nothing measures them. At most half of the sites are excused.

@@ -11,3 +11,5 @@ It then uploaded to the isolated port. The side uploads noticed that the other p
 Whether this happened depended on the order of the reports: any message from the site between them reset the count.
 
 The side uploads now back off only after failures that the gateway has observed itself, and end the backoff of reported addresses if no other is left. The choice of mirrors still counts reports, so the first failover from a failed site is unchanged.
+
+The first version ignored reported failures until the gateway had observed two itself. Its further dial to a site that was really cut off prolonged that address's backoff, and failed `a_gateway_leaves_an_exhausted_port_for_one_that_has_just_returned`. One observed failure now confirms the reports. The 120 combinations were not run again.

@@ -247,6 +247,11 @@ fn data_directories_of_release_0_3_3_open_without_loss() {
     check_fixture(&Path::new(DIRECTORY).join("v3-0.3.3"), false);
 }
 
+#[test]
+fn data_directories_of_release_0_3_4_open_without_loss() {
+    check_fixture(&Path::new(DIRECTORY).join("v3-0.3.4"), false);
+}
+
 /// Publishes a copy of the fixtures' rules, because the command writes to their files.
 fn publish_rules(fleet: &Fleet) {
     let directory = tempfile::tempdir().unwrap();

@@ -65,10 +65,16 @@ fn fetch_replies(fleet: &Fleet, name: &str, paths: &[String]) -> BTreeMap<String
     let fetch_reply = |path: &String| {
         let mut reply: Value = fleet.get_client(name).get_json(path).unwrap();
         // These describe the process, not its data.
-        let volatile_fields = ["revision", "ready", "members_alive"];
+        let volatile_fields = ["revision", "ready", "members_alive", "complete"];
         (reply.as_object_mut().unwrap()).retain(|field, _| !volatile_fields.contains(&&**field));
         // A server refreshes these from the evidence in the background.
-        let derived_fields = ["activity", "event_count", "hosts", "values"];
+        let derived_fields = [
+            "activity",
+            "event_count",
+            "hosts",
+            "values",
+            "scope_revision",
+        ];
         let incidents = reply.get_mut("incidents").and_then(Value::as_array_mut);
         for incident in incidents
             .into_iter()

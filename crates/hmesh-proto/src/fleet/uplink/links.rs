@@ -72,11 +72,13 @@ impl Gateway {
         })
     }
 
-    /// Keeps a link to the best of `sites` that has not failed recently. Reported failures do not count,
-    /// because a mirror also reports the live nodes on the other side of a network partition.
+    /// Keeps a link to the best of `sites` that has not failed recently. Reported failures count only once this
+    /// node has observed one too, because a mirror also reports the live nodes on the other side of a network partition.
     pub(super) fn dial_any_site(&mut self, context: &mut Context, mut sites: Vec<SiteId>) {
         sites.retain(|site| {
-            !self.is_site_backed_off(context, site, |failures| failures.observed_count)
+            !self.is_site_backed_off(context, site, |failures| {
+                failures.total_count * u32::from(failures.observed_count > 0)
+            })
         });
         if rank_mirror_addresses(context, &sites, 1).is_empty() {
             for site in &sites {
