@@ -1,7 +1,9 @@
 //! A [`Storage`] in memory. Clones share their content, which survives a restart.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hmesh_correlate::{EvidenceIndex, MemoryIndex};
@@ -13,9 +15,63 @@ use crate::storage::{
     Discarded, Floors, IndexName, Storage, StorageStatus, StoredPiece, SyncToken,
 };
 
+type ChunkMap = BTreeMap<(LogId, u64), StoredPiece>;
+
+/// The totals of the evidence of one origin.
+struct EvidenceTotals {
+    entry_count: u64,
+    oldest_ms: i64,
+    newest_ms: i64,
+}
+
+/// The stored chunks. The mesh reads their totals after every input, so those are cached until the next write.
+#[derive(Default)]
+pub struct Chunks {
+    map: ChunkMap,
+    evidence_totals: OnceCell<BTreeMap<NodeId, EvidenceTotals>>,
+}
+
+impl Chunks {
+    fn compute_evidence_totals(&self) -> BTreeMap<NodeId, EvidenceTotals> {
+        let mut totals = BTreeMap::new();
+        let mut records = self.map.range(..);
+        while let Some(((log, _), record)) = records.next() {
+            if !log.stream.is_evidence() {
+                // A log of another stream has a chunk for each entry, so it is skipped as a whole.
+                records = self.map.range((*log, u64::MAX)..);
+                continue;
+            }
+            let total = totals.entry(log.origin).or_insert(EvidenceTotals {
+                entry_count: 0,
+                oldest_ms: i64::MAX,
+                newest_ms: i64::MIN,
+            });
+            total.entry_count += record.entries.count();
+            total.oldest_ms = total.oldest_ms.min(record.times.oldest_ms);
+            total.newest_ms = total.newest_ms.max(record.times.newest_ms);
+        }
+        totals
+    }
+}
+
+impl Deref for Chunks {
+    type Target = ChunkMap;
+
+    fn deref(&self) -> &ChunkMap {
+        &self.map
+    }
+}
+
+impl DerefMut for Chunks {
+    fn deref_mut(&mut self) -> &mut ChunkMap {
+        self.evidence_totals.take();
+        &mut self.map
+    }
+}
+
 #[derive(Default)]
 pub struct Content {
-    pub chunks: BTreeMap<(LogId, u64), StoredPiece>,
+    pub chunks: Chunks,
     pub pending_sync: Option<SyncToken>,
     /// The space that each evidence entry is reported to use.
     pub bytes_per_entry: u64,
@@ -193,26 +249,16 @@ impl Storage for MemoryStorage {
 
     fn get_status(&self) -> StorageStatus {
         let content = self.lock_content();
-        // A log of another stream has a chunk for each entry, so it is skipped as a whole.
-        let evidence =
-            std::iter::successors(content.chunks.first_key_value(), |((log, index), _)| {
-                let index = if log.stream.is_evidence() {
-                    index + 1
-                } else {
-                    u64::MAX
-                };
-                content.chunks.range((*log, index)..).next()
-            })
-            .map(|(_, record)| record)
-            .filter(|record| record.log.stream.is_evidence());
-        let entry_count: u64 = evidence.clone().map(|record| record.entries.count()).sum();
+        let chunks = &content.chunks;
+        let totals = (chunks.evidence_totals).get_or_init(|| chunks.compute_evidence_totals());
+        let entry_count: u64 = totals.values().map(|total| total.entry_count).sum();
         let own_node = content.floors.as_ref().map(|floors| floors.own_node);
-        let replicas = (evidence.clone()).filter(|record| Some(record.log.origin) != own_node);
+        let replicas = (totals.iter()).filter(|(origin, _)| Some(**origin) != own_node);
         StorageStatus {
-            replica_expiry_ms: replicas.map(|record| record.times.newest_ms).max(),
+            replica_expiry_ms: replicas.map(|(_, total)| total.newest_ms).max(),
             corrupt_record_count: content.corrupt_record_count,
             used_bytes: entry_count * content.bytes_per_entry,
-            oldest_evidence_ms: evidence.map(|record| record.times.oldest_ms).min(),
+            oldest_evidence_ms: totals.values().map(|total| total.oldest_ms).min(),
             buffered_bytes: content.buffered_bytes,
             ..StorageStatus::default()
         }

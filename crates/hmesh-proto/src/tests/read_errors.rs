@@ -110,7 +110,7 @@ fn a_node_without_peers_acknowledges_no_event_into_a_damaged_chunk() {
     // The damage is silent: nothing reads the chunk before the restart.
     let is_evidence = |log: &crate::LogId| log.stream.is_evidence();
     let storage = fleet.hosts[0].storage.clone();
-    for ((log, _), record) in &mut storage.lock_content().chunks {
+    for ((log, _), record) in storage.lock_content().chunks.iter_mut() {
         if is_evidence(log) {
             record.entries = encode_contributions(&build_contributions(&key, 7..9));
         }
@@ -169,7 +169,7 @@ fn paused_reports_wait_in_the_log() {
 
 /// Replaces the entries of each chunk that host 0 has stored of its own events, without a report.
 fn damage_own_chunks(fleet: &mut Fleet, key: &Key) {
-    for ((log, _), record) in &mut fleet.hosts[0].storage.lock_content().chunks {
+    for ((log, _), record) in fleet.hosts[0].storage.lock_content().chunks.iter_mut() {
         if log.stream.is_evidence() || log.stream == crate::log::Stream::Withheld {
             let event_ids = 9000..9000 + record.entries.count() as u32;
             record.entries = encode_contributions(&build_contributions(key, event_ids));
