@@ -100,8 +100,17 @@ impl Bound<'_> {
         &items[..items.partition_point(|item| item.counter == counter)]
     }
 
+    /// Returns the sorted windows of `timespan_ms` that have a time in `times` at which the rule may hold.
+    pub fn find_windows(&self, times: &Range<i64>, timespan_ms: i64) -> Vec<i64> {
+        let mut windows = Vec::from_iter(self.find_periods(0, times).iter().flat_map(|period| {
+            period.start.div_euclid(timespan_ms)..=(period.end - 1).div_euclid(timespan_ms)
+        }));
+        windows.dedup();
+        windows
+    }
+
     /// Returns the periods in which the stage may have an event and hold, as far as they overlap `times`.
-    pub fn find_periods(&self, stage_index: usize, times: &Range<i64>) -> Vec<Range<i64>> {
+    fn find_periods(&self, stage_index: usize, times: &Range<i64>) -> Vec<Range<i64>> {
         let stage = &self.stages[stage_index];
         let mut periods = self.split_event_times(stage, times);
         let (Some(first), Some(last)) = (periods.first(), periods.last()) else {

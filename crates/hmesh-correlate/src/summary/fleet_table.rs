@@ -30,6 +30,17 @@ const VISITS_PER_RECORD: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FeedId(pub(super) u32);
 
+/// What a candidate's bound needs to meet its condition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CandidateBasis {
+    /// The records suffice.
+    Records,
+    /// The records and one more event.
+    NextEvent,
+    /// The default of a preview too.
+    Default,
+}
+
 /// An episode that the summaries do not rule out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SummaryCandidate {
@@ -37,6 +48,10 @@ pub struct SummaryCandidate {
     pub episode: Episode,
     /// The feeds that may have its evidence. It is returned again when another starts to.
     pub feeds: Vec<FeedId>,
+    /// Those of `feeds` whose previews have a default for it.
+    pub default_feeds: Vec<FeedId>,
+    /// It is returned again when it needs less.
+    pub basis: CandidateBasis,
 }
 
 /// An entity, and the level of some of its parts. A change of a daily counter then causes no evaluation
@@ -501,32 +516,48 @@ impl FleetTable {
                 continue;
             }
             view.collect_items(&stages[0], &evidence_times, &mut self.items);
+            let timespan_ms = rule.timespan_ms();
+            let find_windows = |items: &[Item], early_from_ms| {
+                let bound = Bound {
+                    stages,
+                    items,
+                    early_from_ms,
+                };
+                bound.find_windows(&times, timespan_ms)
+            };
+            let early_windows = find_windows(&self.items, early_from_ms);
+            let met_windows = match early_windows.is_empty() {
+                true => Vec::new(),
+                false => find_windows(&self.items, i64::MAX),
+            };
+            let mut windows = early_windows.clone();
             if !defaults.is_empty() {
                 add_default_items(&mut self.items, &defaults, rule.horizon_ms());
+                windows = find_windows(&self.items, early_from_ms);
             }
-            let bound = Bound {
-                stages,
-                items: &self.items,
-                early_from_ms,
-            };
-            let timespan_ms = rule.timespan_ms();
-            let mut windows =
-                Vec::from_iter((bound.find_periods(0, &times).iter()).flat_map(|period| {
-                    period.start.div_euclid(timespan_ms)..=(period.end - 1).div_euclid(timespan_ms)
-                }));
-            windows.dedup();
             for window in windows {
                 let key = Key {
                     rule: rule.id(),
                     entity: entity.clone(),
                 };
                 let episode = rule.get_episode(&key, window * timespan_ms);
-                let feeds = view.list_feeds(
-                    &self.previews,
-                    &stages[0],
-                    &rule.get_evidence_times(&episode),
-                );
-                candidates.push(SummaryCandidate { episode, feeds });
+                let times = rule.get_evidence_times(&episode);
+                let basis = match [&met_windows, &early_windows]
+                    .map(|windows| windows.binary_search(&window).is_ok())
+                {
+                    [true, _] => CandidateBasis::Records,
+                    [false, true] => CandidateBasis::NextEvent,
+                    [false, false] => CandidateBasis::Default,
+                };
+                let default_items = self.previews.iter_items(&stages[0], &times);
+                let mut default_feeds = Vec::from_iter(default_items.map(|(feed, _)| feed));
+                default_feeds.dedup();
+                candidates.push(SummaryCandidate {
+                    episode,
+                    feeds: view.list_feeds(&self.previews, &stages[0], &times),
+                    default_feeds,
+                    basis,
+                });
             }
         }
     }

@@ -16,7 +16,7 @@ mod record;
 mod record_store;
 mod site_table;
 
-pub use self::fleet_table::{FeedId, FleetTable, SummaryCandidate};
+pub use self::fleet_table::{CandidateBasis, FeedId, FleetTable, SummaryCandidate};
 pub use self::nomination::{Nomination, SummaryNominee};
 pub use self::plan::{CounterId, SummaryPlan};
 pub use self::preview::{PreviewDefaults, PreviewQueue};

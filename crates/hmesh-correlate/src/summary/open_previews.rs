@@ -67,6 +67,11 @@ impl FleetTable {
         Some(record_count)
     }
 
+    /// Returns the feeds whose previews have defaults, sorted.
+    pub fn list_default_feeds(&self) -> Vec<FeedId> {
+        self.previews.defaults.keys().map(|id| id.0).collect()
+    }
+
     /// Replaces the defaults of a preview. Every entity is evaluated again under those that have risen.
     pub fn set_preview_defaults(&mut self, id: PreviewId, mut defaults: PreviewDefaults) {
         self.open_preview(id);
@@ -143,7 +148,9 @@ impl OpenPreviews {
         });
         let mut totals = vec![None; counter_count];
         (items.iter()).for_each(|item| totals[item.counter] = item.content.get_amount());
-        items.retain(|_| compute_share(stages, 0, &totals, true) < 1.0);
+        if compute_share(stages, 0, &totals, true) >= 1.0 {
+            items.clear();
+        }
         items
     }
 }

@@ -22,6 +22,9 @@ use crate::{CompactBytes, Fact, Key, PARTITION_BITS, hash_entity};
 const MAX_COUNTER_RECORDS: usize = 1 << 14;
 /// For all counters of one queue, and for the totals: about 12 MB each.
 const MAX_RECORDS: usize = 1 << 17;
+/// A default can make thousands of the fleet's keys candidates, so it replaces no fewer records than this.
+/// They take under a second at a quarter of a 64 kbit/s link.
+const MIN_SHED_RECORDS: usize = 128;
 
 /// Bounds what one timespan contains of each entity that a preview does not list.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -243,9 +246,13 @@ impl PreviewQueue {
     }
 
     /// Leaves the weakest live records of the busiest counter to its default, and such records that follow.
+    /// Does nothing if that counter has few records, as when the link has only stalled.
     pub fn shed_live_records(&mut self) {
         let [_, live] = &mut self.queues;
-        live.drop_weakest_records(live.find_longest_counter(), &mut self.defaults);
+        let counter = live.find_longest_counter();
+        if (live.counters.get(counter)).is_some_and(|queue| queue.order.len() >= MIN_SHED_RECORDS) {
+            live.drop_weakest_records(counter, &mut self.defaults);
+        }
     }
 
     /// Lists all live records again, for a flood that may have ended. The defaults stay.

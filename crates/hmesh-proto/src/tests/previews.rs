@@ -3,6 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
+
+use hmesh_correlate::{Fact, PreviewDefaults, PreviewQueue, SummaryPlan, get_day};
 
 use super::slow_backlog::{ThrottledBacklog, build_fillers};
 use super::*;
@@ -257,4 +260,70 @@ fn each_record_and_fact_crosses_once_for_all_mirrors_and_owners() {
     fleet.submit_events(0, &key, 3..4);
     fleet.expect_alert(&key, TIMELY_MS);
     assert_eq!(*crossed.borrow(), (1, 3));
+}
+
+/// Starts a port with `key_count` keys that are two events short, and a vessel whose evidence waits for its budget.
+fn start_metered_vessel(key_count: usize) -> (Fleet, Vec<Key>) {
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel", 1)]);
+    fleet.hosts[VESSEL_NODES[0]].config.uplink_daily_budget_mib = Some(0);
+    fleet.hosts[PORT_NODE].config.summary_memory_mib = 4.0;
+    fleet.start_hosts();
+    let keys =
+        Vec::from_iter((0..key_count).map(|index| build_key(SMALL_RULE, &format!("k{index}"))));
+    let events = keys.iter().flat_map(|key| build_contributions(key, [0]));
+    fleet.submit_contributions(PORT_NODE, events.collect());
+    fleet.run_for(REPAIR_MS);
+    (fleet, keys)
+}
+
+fn count_watches(fleet: &mut Fleet) -> usize {
+    let owner = fleet.get_mesh(PORT_NODE).ring.get_summaries().unwrap();
+    owner.get_watches().count_watches()
+}
+
+#[test]
+fn a_default_starts_few_watches_which_ask_only_its_vessel_and_end_with_it() {
+    let (mut fleet, _) = start_metered_vessel(1000);
+    let (site, feed) = fleet.get_feed(VESSEL_NODES[0], PORT_NODE);
+    let send_update = |fleet: &mut Fleet, update| {
+        let message = Message::SummaryReply(site, feed, SummaryReply::Preview(u64::MAX, update));
+        fleet.apply_input(PORT_NODE, |mesh, _| {
+            mesh.context.links.send(crate::link::LOOPBACK, message)
+        });
+        fleet.run_for(TIMELY_MS);
+    };
+    let day = get_day(START_MS);
+    let defaults = PreviewDefaults {
+        days: day..day + 1,
+        amounts: (0..3).map(|counter| (counter, 1.0)).collect(),
+    };
+    send_update(&mut fleet, PreviewUpdate::Defaults(defaults));
+    // A quarter of the limit of 512.
+    assert_eq!(count_watches(&mut fleet), 128);
+    assert_eq!(
+        fleet.get_mesh(PORT_NODE).context.counters.feed_facts,
+        [0, 0]
+    );
+    send_update(&mut fleet, PreviewUpdate::End);
+    assert_eq!(count_watches(&mut fleet), 0);
+}
+
+#[test]
+fn a_stalled_uplink_leaves_no_record_of_a_quiet_counter_to_a_default() {
+    let mut queue = PreviewQueue::new(Arc::new(SummaryPlan::new(RULES.clone())));
+    let source = Position {
+        log: build_log_id(&OPERATOR, Stream::Evidence, 1),
+        sequence: 0,
+    }
+    .into();
+    let mut contributions = build_fillers(0..2000);
+    contributions.extend(build_contributions(&build_key(SMALL_RULE, "quiet"), [0]));
+    let facts = contributions.into_iter().map(|contribution| Fact {
+        contribution,
+        source,
+    });
+    queue.add_facts(&Vec::from_iter(facts), true);
+    (0..5).for_each(|_| queue.shed_live_records());
+    assert_eq!(queue.get_defaults().amounts.len(), 1);
+    assert!(queue.has_records(true));
 }

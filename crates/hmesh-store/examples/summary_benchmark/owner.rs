@@ -146,7 +146,7 @@ impl Owner {
 
     fn extend_watch(
         &mut self,
-        SummaryCandidate { episode, feeds }: SummaryCandidate,
+        SummaryCandidate { episode, feeds, .. }: SummaryCandidate,
         stored: &StoredFacts,
     ) {
         let rule = self

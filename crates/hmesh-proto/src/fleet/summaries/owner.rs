@@ -5,18 +5,18 @@
 //!
 //! The caller chooses the partitions and the links. Nothing here reads a local replica.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{
-    CounterId, Engine, Episode, EvidenceIndex, Fact, FeedId, FleetTable, RuleSet, SummaryCandidate,
-    SummaryPlan,
+    CandidateBasis, CounterId, Engine, Episode, EvidenceIndex, Fact, FeedId, FleetTable, RuleSet,
+    SummaryCandidate, SummaryPlan,
 };
 use hmesh_identity::SiteId;
 
-use super::watch_queues::{QueueKey, WatchClass};
+use super::watch_queues::{QueueKey, WatchClass, WatchKind};
 use super::watches::{Watch, WatchCandidate, Watches};
 use super::{get_first_open_day, get_first_retained_day};
 use crate::context::{Context, QueueId};
@@ -93,6 +93,8 @@ pub struct SummaryOwner {
     /// A feed whose link has closed stays until its successor starts, for the bound of the others.
     pub(super) feeds: BTreeMap<SiteId, SummaryFeed>,
     pub(super) watches: Watches,
+    /// The sites whose previews had defaults at the last reconciliation, or have had any since.
+    default_sites: BTreeSet<SiteId>,
     /// When this node last gained a partition.
     acquired_ms: i64,
     first_day: i32,
@@ -128,6 +130,7 @@ impl SummaryOwner {
             table: FleetTable::new(plan),
             ranks: BTreeMap::new(),
             feeds: BTreeMap::new(),
+            default_sites: BTreeSet::new(),
             acquired_ms: context.clock_ms,
             watches: Watches::new(max_watches, &context.rules),
             first_day: i32::MIN,
@@ -145,6 +148,9 @@ impl SummaryOwner {
     }
 
     fn send_requests(&mut self, context: &mut Context) {
+        for episode in self.watches.joined_episodes.drain(..) {
+            self.engine.reopen_episode(&episode);
+        }
         context.counters.watches += std::mem::take(&mut self.watches.started_count);
         for (site, request) in self.watches.take_messages(context.clock_ms) {
             if let Some(connection) = self.feeds.get(&site).and_then(|feed| feed.connection) {
@@ -252,6 +258,11 @@ impl SummaryOwner {
                     .repeat_watches(site, context.clock_ms - RECENT_EVENT_MS);
             }
         }
+        let default_sites = self.list_feed_sites(&self.table.list_default_feeds());
+        if !std::mem::replace(&mut self.default_sites, default_sites).is_subset(&self.default_sites)
+        {
+            self.watches.retain_speculative_watches(&self.default_sites);
+        }
         self.send_requests(context);
     }
 
@@ -312,6 +323,7 @@ impl SummaryOwner {
                 self.evaluate_entities(context, Evaluation::Live, usize::MAX);
             }
             SummaryReply::Preview(id, PreviewUpdate::Defaults(defaults)) => {
+                (self.default_sites).extend((!defaults.amounts.is_empty()).then_some(site));
                 (self.table).set_preview_defaults((feed.table_id, id), defaults)
             }
             SummaryReply::Preview(id, PreviewUpdate::End) => {
@@ -465,7 +477,12 @@ impl SummaryOwner {
         awaits_claims: bool,
     ) -> Option<()> {
         let is_live = evaluation == Evaluation::Live;
-        let SummaryCandidate { episode, feeds } = candidate;
+        let SummaryCandidate {
+            episode,
+            feeds,
+            default_feeds,
+            basis,
+        } = candidate;
         let end_ms = episode.get_time_range().end;
         if self.watches.is_decided(&episode) {
             return None;
@@ -487,33 +504,40 @@ impl SummaryOwner {
             priority: class.get_priority(),
         };
         let rank = *self.ranks.get(&episode.key.get_partition())?;
+        let kind = match basis {
+            CandidateBasis::Default => WatchKind::Speculative,
+            _ => WatchKind::Regular,
+        };
         let queue = QueueKey {
             class,
+            kind,
             rule: episode.key.rule,
             is_standby: rank > 0,
         };
-        if evaluation != Evaluation::Deferred
+        let is_speculative = kind == WatchKind::Speculative;
+        if (evaluation != Evaluation::Deferred || is_speculative)
             && !self
                 .watches
                 .has_room(&episode, queue, evaluation == Evaluation::Retried)
         {
-            self.table.defer_episode(&episode);
+            if !is_speculative {
+                self.table.defer_episode(&episode);
+            }
             return None;
         }
         // Most episodes of stored records are decided, which another site's list may be about to show.
         let wait_ms = rank as i64 * RANK_WAIT_MS
             + i64::from(feeds.len() == 1) * SINGLE_SITE_WAIT_MS
             + i64::from(awaits_claims) * VERDICT_TRANSIT_MS;
-        let sites = self.list_feed_sites(&feeds).into_iter();
         let candidate = WatchCandidate {
-            episode: episode.clone(),
+            episode,
             selector,
             queue,
             wait_ms,
+            sites: self.list_feed_sites(&feeds),
+            default_sites: self.list_feed_sites(&default_feeds),
         };
-        if (self.watches).add_candidate(candidate, sites, context.clock_ms) {
-            self.engine.reopen_episode(&episode);
-        }
+        self.watches.add_candidate(candidate, context.clock_ms);
         Some(())
     }
 
@@ -595,7 +619,8 @@ impl SummaryOwner {
 
     /// Returns the watch of `episode` if it has started. No other episode may be evaluated.
     pub fn get_started_watch(&self, episode: &Episode) -> Option<&Watch> {
-        (self.watches.get_watch(episode)).filter(|watch| watch.is_started())
+        (self.watches.get_watch(episode))
+            .filter(|watch| watch.is_started() && !watch.is_speculative())
     }
 
     /// Returns the time below which a connected site has yet to send the stored facts of `episode`.

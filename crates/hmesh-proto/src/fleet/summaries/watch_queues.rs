@@ -37,9 +37,18 @@ impl WatchClass {
     }
 }
 
+/// How likely a watch is to find an episode that has no alert. Like the classes, the kinds delay no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WatchKind {
+    Regular,
+    /// Only a preview's default makes it a candidate. It asks only that vessel, until a fact arrives.
+    Speculative,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QueueKey {
     pub class: WatchClass,
+    pub kind: WatchKind,
     pub rule: RuleId,
     /// Whether another owner ranks first.
     pub is_standby: bool,
@@ -130,6 +139,11 @@ impl Queues {
         weights.max().unwrap_or(0)
     }
 
+    pub fn get_speculative_weight(&self) -> usize {
+        let queues = (self.queues.iter()).filter(|(key, _)| key.kind == WatchKind::Speculative);
+        queues.flat_map(|(_, queue)| queue.weights).sum()
+    }
+
     pub fn get_started_weight(&self) -> usize {
         self.queues.values().map(|queue| queue.weights[1]).sum()
     }
@@ -147,7 +161,10 @@ impl Queues {
     /// each with the time of its last progress.
     pub fn iter_busy_rules(&self, min_count: usize) -> impl Iterator<Item = (RuleId, i64)> {
         (self.queues.iter())
-            .filter(|(key, _)| key.class == WatchClass::New && !key.is_standby)
+            .filter(|(key, _)| {
+                (key.class, key.kind, key.is_standby)
+                    == (WatchClass::New, WatchKind::Regular, false)
+            })
             .filter(move |(_, queue)| queue.unanswered.len() >= min_count)
             .map(|(key, queue)| (key.rule, queue.progress_ms))
     }

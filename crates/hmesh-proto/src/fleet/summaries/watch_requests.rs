@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hmesh_correlate::{Episode, RuleId};
 use hmesh_identity::SiteId;
 
-use super::watch_queues::WatchClass;
+use super::watch_queues::{WatchClass, WatchKind};
 use crate::link::RequestWindow;
 use crate::wire::{Priority, SummaryRequest};
 
@@ -16,7 +16,7 @@ const FIRST_PAGE_BYTES: usize = 512;
 const LATER_PAGE_BYTES: usize = 8 << 10;
 const VERDICT_BYTES: usize = 2 << 10;
 
-type FlowKey = (WatchClass, RuleId);
+pub type FlowKey = (WatchClass, WatchKind, RuleId);
 
 struct SiteRequests {
     window: RequestWindow<FlowKey>,
@@ -76,10 +76,10 @@ impl WatchRequests {
         }
     }
 
-    pub fn request_verdicts(&mut self, site: SiteId, class: WatchClass, id: u64, episode: Episode) {
+    pub fn request_verdicts(&mut self, site: SiteId, flow: FlowKey, id: u64, episode: Episode) {
         let requests = self.open_site(site);
-        requests.window.queue_request((class, episode.key.rule), id);
-        (requests.verdicts).insert(id, (episode, class.get_priority()));
+        requests.window.queue_request(flow, id);
+        (requests.verdicts).insert(id, (episode, flow.0.get_priority()));
     }
 
     /// Frees the slot of the watch `id`, which has got a page or has ended.

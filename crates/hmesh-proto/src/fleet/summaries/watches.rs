@@ -17,9 +17,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::watch_queues::{
-    MAX_UNANSWERED_WATCHES, QueueEntry, QueueKey, Queues, Stage, WatchClass,
+    MAX_UNANSWERED_WATCHES, QueueEntry, QueueKey, Queues, Stage, WatchClass, WatchKind,
 };
-use super::watch_requests::WatchRequests;
+use super::watch_requests::{FlowKey, WatchRequests};
 use crate::context::{Context, QueueId};
 use crate::routing::find_first_owner_queue;
 use crate::wire::{EpisodePrefix, KeySelector, PageEnd, SummaryRequest};
@@ -37,6 +37,8 @@ const IDLE_TIMEOUT_MS: i64 = 3_600_000;
 const MIN_RUNNING_MS: i64 = 5000;
 /// A watch counts once more for each this many bytes of its key, of which an owner has several copies.
 const KEY_BYTES_PER_WEIGHT: usize = 512;
+/// The speculative watches get this fraction of the limit. Further such candidates wait for their vessel's upload.
+const SPECULATIVE_SHARE_DIVISOR: usize = 4;
 const MIN_SHARED_WINDOWS: i64 = 4;
 
 /// Returns the number of consecutive windows of `rule` that share a watch.
@@ -78,6 +80,8 @@ pub struct Watch {
     windows: SmallVec<[i64; 1]>,
     /// The sites that may have evidence.
     pub sites: BTreeMap<SiteId, SiteProgress>,
+    /// The further sites, which a speculative watch does not ask.
+    unasked_sites: BTreeSet<SiteId>,
     created_ms: i64,
     /// When a summary or a new fact last changed the candidate.
     pub changed_ms: i64,
@@ -95,8 +99,13 @@ impl Watch {
         matches!(self.entry.stage, Stage::Scheduled | Stage::Held(_))
     }
 
-    fn get_flow(&self) -> (WatchClass, RuleId) {
-        (self.entry.key.class, self.entry.key.rule)
+    pub fn is_speculative(&self) -> bool {
+        self.entry.key.kind == WatchKind::Speculative
+    }
+
+    fn get_flow(&self) -> FlowKey {
+        let key = self.entry.key;
+        (key.class, key.kind, key.rule)
     }
 
     /// Iterates over the candidates of this watch, whose first episode is `first`.
@@ -108,6 +117,10 @@ impl Watch {
     }
 }
 
+fn get_watch_mut<'a>(watches: &'a mut BTreeMap<Episode, Watch>, first: &Episode) -> &'a mut Watch {
+    watches.get_mut(first).expect("the caller has found it")
+}
+
 /// An episode that the summaries do not rule out.
 pub struct WatchCandidate {
     pub episode: Episode,
@@ -116,6 +129,9 @@ pub struct WatchCandidate {
     pub queue: QueueKey,
     /// The time from its first being a candidate to the start of its watch.
     pub wait_ms: i64,
+    /// The sites that may have evidence, and those of them whose previews have a default for it.
+    pub sites: BTreeSet<SiteId>,
+    pub default_sites: BTreeSet<SiteId>,
 }
 
 #[derive(Default)]
@@ -125,6 +141,8 @@ pub struct Watches {
     pub started_count: u64,
     /// The queue and the creation time of each held watch that has got a verdict, until the caller takes them.
     pub held_verdicts: Vec<(QueueId, i64)>,
+    /// The episodes that have joined a started watch, until the caller takes them.
+    pub joined_episodes: Vec<Episode>,
     /// By the first of the episodes that share each.
     watches: BTreeMap<Episode, Watch>,
     episodes: BTreeMap<u64, Episode>,
@@ -176,8 +194,16 @@ impl Watches {
     /// Whether `queue` takes another watch, or `episode` needs no further one. A deferred episode gets only
     /// the first half of a queue.
     pub fn has_room(&self, episode: &Episode, queue: QueueKey, is_deferred: bool) -> bool {
-        self.queues.get_scheduled_weight(queue) < self.max_weight >> usize::from(is_deferred)
-            || self.watches.contains_key(&self.get_first_episode(episode))
+        let has_room = match queue.kind {
+            WatchKind::Speculative => {
+                self.queues.get_speculative_weight() < self.max_weight / SPECULATIVE_SHARE_DIVISOR
+            }
+            _ => {
+                self.queues.get_scheduled_weight(queue)
+                    < self.max_weight >> usize::from(is_deferred)
+            }
+        };
+        has_room || self.watches.contains_key(&self.get_first_episode(episode))
     }
 
     /// Whether all queues are at most half full.
@@ -271,48 +297,46 @@ impl Watches {
                 && let Some(first) = self.episodes.get(&id)
                 && self.watches[first].is_started()
             {
-                let class = self.watches[first].entry.key.class;
+                let flow = self.watches[first].get_flow();
                 let episode = Episode {
                     window,
                     ..first.clone()
                 };
                 self.last_id += 1;
-                (self.requests).request_verdicts(site, class, self.last_id, episode);
+                (self.requests).request_verdicts(site, flow, self.last_id, episode);
             }
         }
     }
 
-    /// Watches `candidate` at `sites`. Returns whether it has joined a watch that had started without it.
-    pub fn add_candidate(
-        &mut self,
-        candidate: WatchCandidate,
-        sites: impl Iterator<Item = SiteId>,
-        clock_ms: i64,
-    ) -> bool {
+    pub fn add_candidate(&mut self, candidate: WatchCandidate, clock_ms: i64) {
         let WatchCandidate { episode, queue, .. } = candidate;
         let first = self.get_first_episode(&episode).into_owned();
-        let watch = self.watches.entry(first).or_insert_with_key(|first| {
-            self.last_id += 1;
-            self.episodes.insert(self.last_id, first.clone());
-            let entry = QueueEntry {
-                id: self.last_id,
-                key: queue,
-                stage: Stage::Scheduled,
-                deadline_ms: i64::MAX,
-                weight: 1 + first.key.entity.len() / KEY_BYTES_PER_WEIGHT,
-            };
-            self.queues.insert_entry(&entry);
-            Watch {
-                entry,
-                selector: candidate.selector,
-                windows: SmallVec::new(),
-                sites: BTreeMap::new(),
-                created_ms: clock_ms,
-                changed_ms: clock_ms,
-                page_ms: clock_ms,
-                verdict_round: None,
-            }
-        });
+        let watch = self
+            .watches
+            .entry(first.clone())
+            .or_insert_with_key(|first| {
+                self.last_id += 1;
+                self.episodes.insert(self.last_id, first.clone());
+                let entry = QueueEntry {
+                    id: self.last_id,
+                    key: queue,
+                    stage: Stage::Scheduled,
+                    deadline_ms: i64::MAX,
+                    weight: 1 + first.key.entity.len() / KEY_BYTES_PER_WEIGHT,
+                };
+                self.queues.insert_entry(&entry);
+                Watch {
+                    entry,
+                    selector: candidate.selector,
+                    windows: SmallVec::new(),
+                    sites: BTreeMap::new(),
+                    unasked_sites: BTreeSet::new(),
+                    created_ms: clock_ms,
+                    changed_ms: clock_ms,
+                    page_ms: clock_ms,
+                    verdict_round: None,
+                }
+            });
         let id = watch.entry.id;
         watch.changed_ms = clock_ms;
         if queue.class < watch.entry.key.class {
@@ -322,23 +346,23 @@ impl Watches {
                 self.requests.move_request(*site, watch.get_flow(), id);
             }
         }
-        for site in sites {
-            if let Entry::Vacant(entry) = watch.sites.entry(site) {
-                entry.insert(SiteProgress::default());
-                if watch.is_started() {
-                    self.requests.request_page(site, watch.get_flow(), id);
-                } else if watch.is_waiting() && watch.entry.stage != Stage::Scheduled {
-                    // It may be held for a site that no longer has all the evidence.
-                    (self.queues).set_stage(&mut watch.entry, Stage::Scheduled, clock_ms);
-                }
-            }
+        if queue.kind != WatchKind::Speculative {
+            self.end_speculation(&first, clock_ms);
         }
+        let (mut sites, watch) = (candidate.sites, get_watch_mut(&mut self.watches, &first));
+        if watch.is_speculative() {
+            watch
+                .unasked_sites
+                .extend(std::mem::replace(&mut sites, candidate.default_sites));
+        }
+        self.add_sites(&first, sites, clock_ms);
+        let watch = get_watch_mut(&mut self.watches, &first);
         if watch.entry.stage == Stage::Scheduled {
             let due_ms = (watch.entry.deadline_ms).min(watch.created_ms + candidate.wait_ms);
             (self.queues).set_stage(&mut watch.entry, Stage::Scheduled, due_ms);
         }
         let Err(index) = watch.windows.binary_search(&episode.window) else {
-            return false;
+            return;
         };
         let prefix = get_prefix(&episode);
         watch.windows.insert(index, episode.window);
@@ -346,9 +370,55 @@ impl Watches {
         let claimants = self.claims.get(&prefix).filter(|_| watch.is_started());
         for site in claimants.into_iter().flatten() {
             self.last_id += 1;
-            (self.requests).request_verdicts(*site, queue.class, self.last_id, episode.clone());
+            (self.requests).request_verdicts(
+                *site,
+                watch.get_flow(),
+                self.last_id,
+                episode.clone(),
+            );
         }
-        watch.is_started()
+        (self.joined_episodes).extend(watch.is_started().then_some(episode));
+    }
+
+    fn add_sites(&mut self, first: &Episode, sites: BTreeSet<SiteId>, clock_ms: i64) {
+        let watch = get_watch_mut(&mut self.watches, first);
+        for site in sites {
+            if let Entry::Vacant(entry) = watch.sites.entry(site) {
+                entry.insert(SiteProgress::default());
+                if watch.is_started() {
+                    (self.requests).request_page(site, watch.get_flow(), watch.entry.id);
+                } else if watch.is_waiting() && watch.entry.stage != Stage::Scheduled {
+                    // It may be held for a site that no longer has all the evidence.
+                    (self.queues).set_stage(&mut watch.entry, Stage::Scheduled, clock_ms);
+                }
+            }
+        }
+    }
+
+    /// If the watch of `first` is speculative, extends it to all sites.
+    fn end_speculation(&mut self, first: &Episode, clock_ms: i64) {
+        let watch = get_watch_mut(&mut self.watches, first);
+        if watch.is_speculative() {
+            (self.queues).update_entry(&mut watch.entry, |entry| {
+                entry.key.kind = WatchKind::Regular
+            });
+            if watch.is_started() {
+                self.joined_episodes.extend(watch.iter_episodes(first));
+            }
+            let sites = std::mem::take(&mut watch.unasked_sites);
+            self.add_sites(first, sites, clock_ms);
+        }
+    }
+
+    /// Ends the speculative watches that ask none of `default_sites`. Any episode of theirs needs a change of
+    /// a summary.
+    pub fn retain_speculative_watches(&mut self, default_sites: &BTreeSet<SiteId>) {
+        let ended = self.watches.iter().filter(|(_, watch)| {
+            watch.is_speculative() && !watch.sites.keys().any(|site| default_sites.contains(site))
+        });
+        for first in Vec::from_iter(ended.map(|(first, _)| first.clone())) {
+            self.remove_watch(&first, |id| SummaryRequest::Unwatch { id });
+        }
     }
 
     /// Notes that `site` has sent a verdict of `episode`. If that `needs_facts` to be checked, a watch that has
@@ -448,10 +518,7 @@ impl Watches {
 
     /// Requests the claimed verdicts of the watch of `first`, or else its facts. Returns its next stage.
     fn start_requests(&mut self, first: &Episode, clock_ms: i64) -> (Stage, i64) {
-        let watch = self
-            .watches
-            .get_mut(first)
-            .expect("the caller has found it");
+        let watch = get_watch_mut(&mut self.watches, first);
         let deadline_ms = clock_ms + ANSWER_TIMEOUTS_MS[watch.selector.priority as usize];
         self.queues.record_request(watch.entry.key, clock_ms);
         // False claims must not postpone the watch again and again.
@@ -468,8 +535,12 @@ impl Watches {
         for (sites, episode) in claimed.take(max_count) {
             for site in sites {
                 self.last_id += 1;
-                let class = watch.entry.key.class;
-                (self.requests).request_verdicts(site, class, self.last_id, episode.clone());
+                (self.requests).request_verdicts(
+                    site,
+                    watch.get_flow(),
+                    self.last_id,
+                    episode.clone(),
+                );
                 requests.push((site, self.last_id));
             }
         }
@@ -582,8 +653,14 @@ impl Watches {
             window,
             timespan_ms: 0,
         };
-        for (_, watch) in (self.watches).range_mut(build_bound(i64::MIN)..build_bound(i64::MAX)) {
+        let mut speculative = Vec::new();
+        for (first, watch) in (self.watches).range_mut(build_bound(i64::MIN)..build_bound(i64::MAX))
+        {
             watch.changed_ms = clock_ms;
+            speculative.extend(watch.is_speculative().then(|| first.clone()));
+        }
+        for first in speculative {
+            self.end_speculation(&first, clock_ms);
         }
     }
 
