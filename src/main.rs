@@ -8,6 +8,9 @@ mod commands;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: hmesh_runtime::Allocator = hmesh_runtime::Allocator;
+
 /// A peer-to-peer mesh in which log collectors detect multi-host attacks together.
 #[derive(Parser)]
 #[command(version)]

@@ -1,6 +1,7 @@
 //! What a node and a console have in common: the driver of the protocol, the HTTP server with its
 //! authentication, TLS and metrics. [`Service`] starts them.
 
+mod allocator;
 pub mod audit;
 mod certificate_file;
 mod check;
@@ -23,6 +24,7 @@ mod response_logs;
 pub mod service;
 pub mod tls;
 
+pub use allocator::Allocator;
 pub use check::check_service;
 pub use driver::MeshHandle;
 pub use problem_metrics::write_site_metrics;

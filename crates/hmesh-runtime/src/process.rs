@@ -9,6 +9,7 @@ use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGua
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::allocator::{limit_allocator_arenas, maintain_heap};
 use crate::descriptors::raise_descriptor_limit;
 
 /// Further log lines are dropped and counted while nothing reads standard error.
@@ -32,7 +33,7 @@ pub fn run_process(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Re
         // A task that yields lets sockets and timers be polled within this many turns.
         .event_interval(8)
         .build()?;
-    runtime.spawn(release_free_memory());
+    runtime.spawn(maintain_heap());
     let result = runtime.block_on(main);
     // Dropping the guard flushes the log, and can block on standard error.
     let flush = runtime.spawn_blocking(|| drop(log_guard));
@@ -66,25 +67,4 @@ fn initialize_logging() -> anyhow::Result<WorkerGuard> {
         registry.with(layer.json().flatten_event(true)).init();
     }
     Ok(guard)
-}
-
-/// Returns freed pages to the system, where glibc would keep the peak of a backlog for ever.
-async fn release_free_memory() {
-    loop {
-        tokio::time::sleep(Duration::from_secs(30)).await;
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        // SAFETY: `malloc_trim` takes no pointers, and locks each arena.
-        unsafe {
-            libc::malloc_trim(0);
-        }
-    }
-}
-
-/// glibc gives each thread an arena, and each arena keeps its own free memory.
-fn limit_allocator_arenas() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: `mallopt` takes no pointers, and no other thread is running yet.
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 2);
-    }
 }
