@@ -13,6 +13,7 @@ mod decimal;
 mod derivation;
 mod encoding;
 mod engine;
+mod entity_map;
 mod evaluator;
 mod evidence;
 mod extractor;

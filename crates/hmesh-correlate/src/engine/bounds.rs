@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::entities::EntityTable;
-use super::layout::{Channel, FULL_SHARE, Increment, Layout, SLICES_PER_HORIZON};
+use super::layout::{Channel, FULL_SHARE, Increment, Layout, SLICES_PER_HORIZON, StageTotals};
 use super::reader::FactStore;
 use super::record::{Cell, Record, compute_channel_share, sum_cells};
 use super::sketch::{BoundSketch, CellFormat};
@@ -133,7 +133,8 @@ impl Bounds {
     ) -> Bound {
         let (layout, overflow) = (&self.layout, &self.overflow);
         let after_ms = time_ms - self.rule.horizon_ms();
-        let mut totals = sum_cells(layout, record.get_rule_cells(slot), slice);
+        let mut totals = StageTotals::default();
+        sum_cells(layout, record.get_rule_cells(slot), slice, &mut totals);
         let mut newest_ms = record.activity.newest_ms;
         let mut may_have_two_sources =
             record.activity.other_log_ms > after_ms || self.rule.lists_alert_evidence();
@@ -359,7 +360,7 @@ impl BoundsTable {
                         let index = entities.open_record(&contribution.key.entity, insert_count);
                         entities.update_record(index, |record| {
                             record.activity.add_fact(&fact.source, contribution.time_ms);
-                            record.add_increment(slot, &self[slot].layout, increment);
+                            record.add_increments([(slot, &self[slot].layout, increment)]);
                         });
                     }
                 },

@@ -1,12 +1,23 @@
-//! The insert path: one lookup of the entity's record for each posting, and one update for each fact.
+//! The insert path: one update of the entity's record for each posting, and one bound for each fact.
+
+use smallvec::SmallVec;
 
 use super::bounds::Assessment;
-use super::layout::FULL_SHARE;
+use super::layout::{FULL_SHARE, Increment};
 use super::{Engine, get_windows};
 use crate::{Extent, Fact, split_postings};
 
-/// The number of facts between two checks of the memory budgets.
-const FACTS_PER_BATCH: usize = 512;
+/// The records of this many postings are prefetched together, and then the memory budgets are checked.
+pub(super) const POSTINGS_PER_BATCH: usize = 32;
+
+/// A fact that gives evidence to its rule.
+struct CountedFact<'a> {
+    fact: &'a Fact,
+    slot: usize,
+    /// `None` for a flood marker.
+    leaf: Option<usize>,
+    increment: Increment,
+}
 
 /// When the episodes that a fact may complete are looked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,52 +42,94 @@ impl Engine {
     }
 
     pub(super) fn store_facts(&mut self, facts: &[Fact], evaluation: Evaluation) {
-        let (mut extent, mut batch_start) = (Extent::default(), self.statistics.inserted_facts);
-        for (entity_hash, posting) in split_postings(facts) {
-            self.store.insert_posting(entity_hash, posting);
-            let mut record_index = None;
-            for fact in posting {
-                if !fact.contribution.is_within_limits() {
-                    self.statistics.rejected_facts += 1;
-                    continue;
-                }
-                self.statistics.inserted_facts += 1;
-                extent.add_fact(fact.contribution.time_ms);
-                self.count_fact(fact, entity_hash, &mut record_index, evaluation);
+        let (mut postings, mut extent) = (split_postings(facts), Extent::default());
+        let mut batch = SmallVec::<[_; POSTINGS_PER_BATCH]>::new();
+        loop {
+            batch.clear();
+            batch.extend(postings.by_ref().take(POSTINGS_PER_BATCH));
+            let entities = batch
+                .iter()
+                .map(|(_, posting)| &posting[0].contribution.key.entity[..]);
+            self.entities.prefetch_records(entities);
+            for &(entity_hash, posting) in &batch {
+                self.store.insert_posting(entity_hash, posting);
             }
-            if self.statistics.inserted_facts >= batch_start + FACTS_PER_BATCH as u64 {
-                batch_start = self.statistics.inserted_facts;
-                self.enforce_budgets();
+            for &(entity_hash, posting) in &batch {
+                self.count_posting(entity_hash, posting, evaluation, &mut extent);
+            }
+            self.enforce_budgets();
+            if batch.len() < POSTINGS_PER_BATCH {
+                break;
             }
         }
         self.snapshots.record_inserts(extent);
-        self.enforce_budgets();
     }
 
-    /// Adds `fact` to the record of its entity, and queues the episodes that it may complete. The facts
-    /// of one posting share `record_index`.
+    /// Adds `posting` to the record of its entity and to `extent`, and evaluates its facts.
     #[inline]
-    fn count_fact(
+    fn count_posting(
         &mut self,
-        fact: &Fact,
         entity_hash: u64,
-        record_index: &mut Option<usize>,
+        posting: &[Fact],
+        evaluation: Evaluation,
+        extent: &mut Extent,
+    ) {
+        let mut counted = SmallVec::<[CountedFact; 16]>::new();
+        for fact in posting {
+            let contribution = &fact.contribution;
+            if !contribution.is_within_limits() {
+                self.statistics.rejected_facts += 1;
+                continue;
+            }
+            self.statistics.inserted_facts += 1;
+            extent.add_fact(contribution.time_ms);
+            if let Some(slot) = self.bounds.find_slot(contribution.key.rule)
+                && let bounds = &mut self.bounds[slot]
+                && let Some((leaf, increment)) = bounds.prepare_insert(contribution)
+            {
+                bounds.newest_ms = bounds.newest_ms.max(contribution.time_ms);
+                counted.push(CountedFact {
+                    fact,
+                    slot,
+                    leaf,
+                    increment,
+                });
+            }
+        }
+        let Some(CountedFact { fact, .. }) = counted.first() else {
+            return;
+        };
+        let insert_count = self.statistics.inserted_facts;
+        let index = (self.entities).open_record(&fact.contribution.key.entity, insert_count);
+        self.entities.update_record(index, |record| {
+            (record.activity).add_fact(&fact.source, fact.contribution.time_ms);
+            record.add_increments(
+                (counted.iter())
+                    .map(|item| (item.slot, &self.bounds[item.slot].layout, item.increment)),
+            );
+        });
+        for item in &counted {
+            self.evaluate_fact(item, entity_hash, index, evaluation);
+        }
+    }
+
+    /// Queues the episodes that a fact may complete, which the record at `index` has counted.
+    #[inline]
+    fn evaluate_fact(
+        &mut self,
+        &CountedFact {
+            fact,
+            slot,
+            leaf,
+            increment,
+        }: &CountedFact,
+        entity_hash: u64,
+        index: usize,
         evaluation: Evaluation,
     ) -> Option<()> {
         let (contribution, insert_count) = (&fact.contribution, self.statistics.inserted_facts);
         let (key, time_ms) = (&contribution.key, contribution.time_ms);
-        let slot = self.bounds.find_slot(key.rule)?;
         let bounds = &mut self.bounds[slot];
-        let (leaf, increment) = bounds.prepare_insert(contribution)?;
-        bounds.newest_ms = bounds.newest_ms.max(time_ms);
-        let index = *record_index.get_or_insert_with(|| {
-            let index = self.entities.open_record(&key.entity, insert_count);
-            (self.entities.get_record_mut(index).activity).add_fact(&fact.source, time_ms);
-            index
-        });
-        (self.entities).update_record(index, |record| {
-            record.add_increment(slot, &bounds.layout, increment);
-        });
         let record = self.entities.get_record_mut(index);
         let (plan, timespan_ms) = (&*bounds.rule.plan, bounds.rule.timespan_ms());
         let last_ms = time_ms + plan.root().horizon_ms - 1;

@@ -97,13 +97,35 @@ pub(super) struct Increment {
     pub amount: u64,
 }
 
-/// For each bucket of each stage, the sum of its operands' shares, and the bits of the inputs that have any.
-pub(super) struct StageTotals(SmallVec<[(u64, u64); 40]>);
+/// The sum of the shares of a bucket's operands, and the bits of the inputs that have any.
+type BucketTotal = (u64, u64);
+
+/// The totals of the buckets of all stages. Most keys have evidence in one or two of them, so it omits the others.
+#[derive(Default)]
+pub(super) struct StageTotals {
+    /// The root has one bucket, whose index is 0.
+    root: BucketTotal,
+    /// Sorted by the bucket's index.
+    nested: SmallVec<[(usize, BucketTotal); 8]>,
+}
 
 impl StageTotals {
     #[inline]
+    fn open_bucket(&mut self, totals_index: usize) -> &mut BucketTotal {
+        if totals_index == 0 {
+            return &mut self.root;
+        }
+        let position = (self.nested).binary_search_by_key(&totals_index, |(index, _)| *index);
+        let position = position.unwrap_or_else(|position| {
+            self.nested.insert(position, (totals_index, (0, 0)));
+            position
+        });
+        &mut self.nested[position].1
+    }
+
+    #[inline]
     fn add_operand(&mut self, operand: &Operand, share: u64) {
-        let (total_share, inputs) = &mut self.0[operand.totals_index];
+        let (total_share, inputs) = self.open_bucket(operand.totals_index);
         *total_share += share;
         *inputs |= if share > 0 { operand.input_bit } else { 0 };
     }
@@ -121,6 +143,10 @@ pub(super) struct Layout {
     /// For each leaf, its first channel, and the index of the token that selects a bucket.
     leaf_channels: Vec<(usize, Option<usize>)>,
     stages: Vec<StageLayout>,
+    /// For each index in [`StageTotals`], that of its stage.
+    bucket_stages: Vec<usize>,
+    /// The indexes in [`StageTotals`] of the stages whose condition holds without evidence.
+    trivial_buckets: Vec<usize>,
 }
 
 /// Returns an upper bound of the share that `units` are of the condition of `stage`.
@@ -241,7 +267,7 @@ fn compile_channels(
 
 impl StageLayout {
     #[inline]
-    fn compute_share(&self, (total_share, inputs): (u64, u64)) -> u64 {
+    fn compute_share(&self, (total_share, inputs): BucketTotal) -> u64 {
         if self.is_trivial {
             return FULL_SHARE;
         }
@@ -287,6 +313,12 @@ impl Layout {
             slice_ms,
             leaf_channels: leaf_channels.collect(),
             channels,
+            bucket_stages: (stages.iter().enumerate())
+                .flat_map(|(index, stage)| stage.buckets.clone().map(move |_| index))
+                .collect(),
+            trivial_buckets: (stages.iter().filter(|stage| stage.is_trivial))
+                .flat_map(|stage| stage.buckets.clone())
+                .collect(),
             stages,
         }
     }
@@ -342,38 +374,28 @@ impl Layout {
         }
     }
 
-    #[inline]
-    pub fn create_totals(&self) -> StageTotals {
-        let totals_count = self.stages[self.stages.len() - 1].buckets.end;
-        StageTotals(SmallVec::from_elem((0, 0), totals_count))
-    }
-
     /// Returns the bound of the root's share. Below [`FULL_SHARE`], the condition cannot hold.
     #[inline]
     pub fn compute_root_share(&self, totals: &mut StageTotals) -> u64 {
+        for &index in &self.trivial_buckets {
+            totals.open_bucket(index);
+        }
+        let mut last_met_stage = None;
         // A nested stage follows its parent.
-        for stage in self.stages.iter().rev() {
-            let Some(operand) = stage.operand else {
-                continue;
-            };
-            for (bucket, index) in stage.buckets.clone().enumerate() {
-                if stage.compute_share(totals.0[index]) < FULL_SHARE {
+        while let Some((index, total)) = totals.nested.pop() {
+            let stage_index = self.bucket_stages[index];
+            let stage = &self.stages[stage_index];
+            if stage.compute_share(total) >= FULL_SHARE
+                && let Some(mut operand) = stage.operand
+            {
+                if stage.has_bucketed_parent {
+                    operand.totals_index += index - stage.buckets.start;
+                } else if last_met_stage.replace(stage_index) == Some(stage_index) {
                     continue;
                 }
-                let offset = if stage.has_bucketed_parent { bucket } else { 0 };
-                let totals_index = operand.totals_index + offset;
-                totals.add_operand(
-                    &Operand {
-                        totals_index,
-                        ..operand
-                    },
-                    operand.max_share,
-                );
-                if !stage.has_bucketed_parent {
-                    break;
-                }
+                totals.add_operand(&operand, operand.max_share);
             }
         }
-        self.stages[0].compute_share(totals.0[0])
+        self.stages[0].compute_share(totals.root)
     }
 }

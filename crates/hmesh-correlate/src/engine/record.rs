@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::layout::{Channel, Increment, Layout, StageTotals};
 use super::watch::Watch;
@@ -100,16 +101,14 @@ pub(super) fn compute_channel_share(channel: &Channel, cells: &[Cell], slice: u3
     share.min(channel.get_max_share())
 }
 
-/// Returns what the `cells` of one rule can supply in `slice` or later.
+/// Adds to `totals` what the `cells` of one rule can supply in `slice` or later.
 #[inline]
-pub(super) fn sum_cells(layout: &Layout, cells: &[Cell], slice: u32) -> StageTotals {
-    let mut totals = layout.create_totals();
+pub(super) fn sum_cells(layout: &Layout, cells: &[Cell], slice: u32, totals: &mut StageTotals) {
     for cells in cells.chunk_by(|left, right| left.tag == right.tag) {
         if let Some(channel) = cells[0].get_channel().map(|index| &layout.channels[index]) {
             totals.add_share(channel, compute_channel_share(channel, cells, slice));
         }
     }
-    totals
 }
 
 /// The newest time of an entity's facts, and since when they have one origin.
@@ -177,6 +176,53 @@ fn insert_item<T>(slice: &mut Box<[T]>, index: usize, item: T) {
     });
 }
 
+#[inline]
+fn find_cells(cells: &[Cell], tags: RangeInclusive<u32>) -> Range<usize> {
+    let start = cells.partition_point(|cell| cell.tag < *tags.start());
+    let selected = (cells[start..].iter()).take_while(|cell| cell.tag <= *tags.end());
+    start..start + selected.count()
+}
+
+/// Adds `increment` to one of a record's `cells`, or returns the cell to insert and its index.
+#[inline]
+fn update_cells(
+    cells: &mut [Cell],
+    slot: usize,
+    layout: &Layout,
+    increment: Increment,
+) -> Option<(usize, Cell)> {
+    let Increment { slice, amount, .. } = increment;
+    let (tag, channel) = (
+        build_tag(slot, increment.channel),
+        &layout.channels[increment.channel],
+    );
+    let range = find_cells(cells, tag..=tag);
+    let cells = &mut cells[range.clone()];
+    let mut added = Cell {
+        tag,
+        slice,
+        payload: amount,
+    };
+    if !channel.counts_values {
+        if let Some(cell) = cells.first_mut() {
+            cell.add_steps(slice, amount, channel.step_limit);
+            return None;
+        }
+        added.payload = amount.min(channel.step_limit);
+    } else if let Some(cell) = cells.iter_mut().find(|cell| cell.payload == amount) {
+        cell.slice = cell.slice.max(slice);
+        return None;
+    } else if cells.len() as u64 >= channel.step_limit {
+        // Wherever the oldest value would count, the others fill the channel.
+        let oldest = cells.iter_mut().min_by_key(|cell| cell.slice);
+        if let Some(oldest) = oldest.filter(|oldest| oldest.slice < slice) {
+            *oldest = added;
+        }
+        return None;
+    }
+    Some((range.end, added))
+}
+
 impl Record {
     #[inline]
     pub fn get_heap_bytes(&self) -> usize {
@@ -184,53 +230,41 @@ impl Record {
     }
 
     #[inline]
-    fn find_cells(&self, tags: RangeInclusive<u32>) -> Range<usize> {
-        let start = self.cells.partition_point(|cell| cell.tag < *tags.start());
-        let selected = (self.cells[start..].iter()).take_while(|cell| cell.tag <= *tags.end());
-        start..start + selected.count()
-    }
-
-    #[inline]
     pub fn get_rule_cells(&self, slot: usize) -> &[Cell] {
-        &self.cells[self.find_cells(build_tag(slot, 0)..=build_tag(slot, DECIDED_CHANNEL))]
+        &self.cells[find_cells(
+            &self.cells,
+            build_tag(slot, 0)..=build_tag(slot, DECIDED_CHANNEL),
+        )]
     }
 
     pub fn get_channel_cells(&self, slot: usize, channel: usize) -> &[Cell] {
         let tag = build_tag(slot, channel);
-        &self.cells[self.find_cells(tag..=tag)]
+        &self.cells[find_cells(&self.cells, tag..=tag)]
     }
 
+    /// Adds each increment under the rule with its slot and layout. It allocates at most once for a few cells.
     #[inline]
-    pub fn add_increment(&mut self, slot: usize, layout: &Layout, increment: Increment) {
-        let Increment { slice, amount, .. } = increment;
-        let (tag, channel) = (
-            build_tag(slot, increment.channel),
-            &layout.channels[increment.channel],
-        );
-        let range = self.find_cells(tag..=tag);
-        let cells = &mut self.cells[range.clone()];
-        let mut added = Cell {
-            tag,
-            slice,
-            payload: amount,
-        };
-        if !channel.counts_values {
-            if let Some(cell) = cells.first_mut() {
-                return cell.add_steps(slice, amount, channel.step_limit);
+    pub fn add_increments<'a>(
+        &mut self,
+        increments: impl IntoIterator<Item = (usize, &'a Layout, Increment)>,
+    ) {
+        // Empty until a cell is inserted, and from then on all cells.
+        let mut grown = SmallVec::<[Cell; 64]>::new();
+        for (slot, layout, increment) in increments {
+            let cells = match grown.is_empty() {
+                true => &mut self.cells[..],
+                false => &mut grown[..],
+            };
+            if let Some((index, cell)) = update_cells(cells, slot, layout, increment) {
+                if grown.is_empty() {
+                    grown.extend_from_slice(&self.cells);
+                }
+                grown.insert(index, cell);
             }
-            added.payload = amount.min(channel.step_limit);
-        } else if let Some(cell) = cells.iter_mut().find(|cell| cell.payload == amount) {
-            cell.slice = cell.slice.max(slice);
-            return;
-        } else if cells.len() as u64 >= channel.step_limit {
-            // Wherever the oldest value would count, the others fill the channel.
-            let oldest = cells.iter_mut().min_by_key(|cell| cell.slice);
-            if let Some(oldest) = oldest.filter(|oldest| oldest.slice < slice) {
-                *oldest = added;
-            }
-            return;
         }
-        insert_item(&mut self.cells, range.end, added);
+        if !grown.is_empty() {
+            self.cells = grown[..].into();
+        }
     }
 
     /// Returns the index of the cell that has the bit of `window`, or where to insert it, and that bit.

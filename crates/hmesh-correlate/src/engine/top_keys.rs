@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::Engine;
-use super::layout::FULL_SHARE;
+use super::layout::{FULL_SHARE, StageTotals};
 use super::record::{Cell, sum_cells};
 use crate::ranking::Ranking;
 use crate::{Key, RuleId};
@@ -72,7 +72,9 @@ impl Engine {
                 if newest_ms < query.at_ms - rule.timespan_ms() {
                     continue;
                 }
-                let share = layout.compute_root_share(&mut sum_cells(layout, cells, slice));
+                let mut totals = StageTotals::default();
+                sum_cells(layout, cells, slice, &mut totals);
+                let share = layout.compute_root_share(&mut totals);
                 let share = share as f64 / FULL_SHARE as f64;
                 ranking.add_key(rule, entity, (share, newest_ms), is_excluded);
             }
