@@ -3,7 +3,7 @@
 //! An entity is a sequence of postcard-encoded [`EntityValue`]s. A contribution's value is a sequence
 //! of varint *tokens*, whose meaning the rule defines: counted values and the groups of nested rules.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use hmesh_event::CanonicalValue;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ const TEXT_HEADER_BYTES: usize = 3;
 
 /// The encoded variant indexes of [`EntityValue`].
 const IPV4_TAG: u8 = 0;
+const IPV6_TAG: u8 = 1;
 const TEXT_TAG: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -68,8 +69,7 @@ pub(crate) fn encode_entity<'a>(
     for value in values {
         match value {
             CanonicalValue::Address(IpAddr::V4(address)) => {
-                let [first, second, third, fourth] = address.octets();
-                bytes.extend_from_slice(&[IPV4_TAG, first, second, third, fourth]);
+                bytes.extend_from_slice(&encode_ipv4_entity(*address))
             }
             CanonicalValue::Address(IpAddr::V6(address)) => {
                 append_encoded(&mut bytes, &EntityValue::Ipv6(address.octets()))
@@ -85,6 +85,39 @@ pub(crate) fn encode_entity<'a>(
         }
     }
     bytes
+}
+
+/// The most values of which [`encode_entity`] cuts none for which [`is_short_value`] holds.
+pub(crate) const MAX_UNCUT_VALUES: usize = MAX_ENTITY_BYTES / (0x80 + TEXT_HEADER_BYTES);
+
+/// Returns whether the well-formed value `bytes` is an address or a text of under 128 bytes, in the
+/// encoding of [`encode_entity`].
+#[inline]
+pub(crate) fn is_short_value(bytes: &[u8]) -> bool {
+    matches!(bytes, [IPV4_TAG | IPV6_TAG, ..] | [TEXT_TAG, ..0x80, ..])
+}
+
+/// Returns whether the well-formed value `bytes` is a text.
+#[inline]
+pub(crate) fn is_text_value(bytes: &[u8]) -> bool {
+    // The tag is a varint, which may have a continuation byte.
+    bytes[0] & 0x7f == TEXT_TAG
+}
+
+/// Returns the address of an entity that is one IPv4 address.
+#[inline]
+pub(crate) fn decode_ipv4_entity(entity: &[u8]) -> Option<Ipv4Addr> {
+    let [IPV4_TAG, octets @ ..] = <[u8; 5]>::try_from(entity).ok()? else {
+        return None;
+    };
+    Some(octets.into())
+}
+
+/// Reverses [`decode_ipv4_entity`].
+#[inline]
+pub(crate) fn encode_ipv4_entity(address: Ipv4Addr) -> [u8; 5] {
+    let [first, second, third, fourth] = address.octets();
+    [IPV4_TAG, first, second, third, fourth]
 }
 
 /// Splits one value from the start of `bytes`.
@@ -119,7 +152,11 @@ pub(crate) fn decode_entity(bytes: &[u8]) -> impl Iterator<Item = String> {
 }
 
 /// Returns the number of values in an entity.
+#[inline]
 pub(crate) fn count_values(bytes: &[u8]) -> usize {
+    if decode_ipv4_entity(bytes).is_some() {
+        return 1;
+    }
     decode_sequence::<EntityValue<'_>>(bytes).count()
 }
 

@@ -27,6 +27,16 @@ pub const MARK_RULE: u32 = u32::MAX - 1;
 /// A byte string that needs no allocation up to 16 bytes.
 pub type CompactBytes = SmallVec<[u8; 16]>;
 
+/// Like `clone`, which copies one byte at a time.
+#[inline]
+pub(crate) fn copy_bytes(bytes: &CompactBytes) -> CompactBytes {
+    match bytes.spilled() {
+        true => CompactBytes::from_slice(bytes),
+        // SAFETY: an inline vector of bytes owns no allocation, so its bitwise copy is independent.
+        false => unsafe { std::ptr::read(bytes) },
+    }
+}
+
 /// A hash of a correlation rule's name and of what gives its contributions their meaning.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -43,12 +53,11 @@ pub struct Key {
 }
 
 impl Clone for Key {
-    /// `SmallVec::clone` copies one byte at a time.
     #[inline]
     fn clone(&self) -> Self {
         Self {
             rule: self.rule,
-            entity: CompactBytes::from_slice(&self.entity),
+            entity: copy_bytes(&self.entity),
         }
     }
 }

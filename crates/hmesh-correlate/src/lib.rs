@@ -39,6 +39,7 @@ mod surplus;
 mod terms;
 mod thinning;
 mod token_bucket;
+mod verbatim;
 mod versions;
 
 pub use alert_evidence::AlertLink;

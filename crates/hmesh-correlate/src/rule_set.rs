@@ -183,7 +183,9 @@ impl RuleSet {
                     .map_or(&[], Vec::as_slice),
             );
         }
-        indexes.sort_unstable();
+        if observation.detections.len() > 1 {
+            indexes.sort_unstable();
+        }
         let leaves = indexes.iter().map(|&index| self.get_leaf(index));
         derive_leaves(leaves, observation, origin, output);
     }

@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::serialize_value;
+use crate::evidence::copy_bytes;
 use crate::{
     CompactBytes, Contribution, Fact, MARK_RULE, Posting, Rule, RuleId, RuleSet, Term, TermId,
 };
@@ -131,7 +132,7 @@ impl TermReader {
                 let contribution = &mut fact.contribution;
                 contribution.key.rule = rule;
                 (contribution.matched_rule, contribution.value) = match term_use {
-                    TermUse::Leaf(leaf) => (leaf, CompactBytes::from_slice(value)),
+                    TermUse::Leaf(leaf) => (leaf, copy_bytes(value)),
                     TermUse::MarkOfLeaf(leaf) => {
                         (MARK_RULE, [&leaf.to_le_bytes(), &value[..]].concat().into())
                     }
@@ -186,7 +187,7 @@ impl TermTable {
         match self.leaves.get(&(id, matched_rule)) {
             Some(&(shared, own)) if !contribution.provenance.is_version_1() => Term {
                 id: if is_shared { shared } else { own },
-                value: CompactBytes::from_slice(&contribution.value),
+                value: copy_bytes(&contribution.value),
             },
             _ => {
                 let derivation_id =

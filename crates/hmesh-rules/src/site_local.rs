@@ -1,12 +1,14 @@
 //! The `site-local` predicate of a correlation, which says whether an entity is scoped to a site.
 
 use std::cell::RefCell;
+use std::net::Ipv4Addr;
 use std::sync::{Arc, OnceLock};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::error::LineError;
-use crate::expression::Expression;
+use crate::expression::{Expression, Literal, Predicate};
 use crate::matcher::{MatchState, Matcher};
 use crate::sigma::lists::Lists;
 use crate::sigma::modifiers::parse_entry;
@@ -28,6 +30,9 @@ pub struct SiteLocal {
     selections: Vec<Vec<Entry>>,
     #[serde(skip)]
     matcher: Arc<OnceLock<Matcher>>,
+    /// The sorted result of [`list_range_starts`].
+    #[serde(skip)]
+    range_starts: Arc<OnceLock<Option<Vec<u32>>>>,
 }
 
 /// One `field|modifier: values` entry. It is part of signed verdicts.
@@ -44,7 +49,47 @@ impl PartialEq for SiteLocal {
     }
 }
 
+/// Appends the IPv4 addresses at which the result of `expression` can differ from that of the address
+/// before. Returns `None` if it tests a `group-by` field with anything but networks.
+fn list_range_starts(expression: &Expression, starts: &mut Vec<u32>) -> Option<()> {
+    let atom = match expression {
+        Expression::And(operands) | Expression::Or(operands) => {
+            return (operands.iter()).try_for_each(|operand| list_range_starts(operand, starts));
+        }
+        Expression::Not(operand) => return list_range_starts(operand, starts),
+        Expression::Atom(atom) => atom,
+    };
+    let is_site_field = SITE_FIELDS.contains(&atom.field.as_ref()?.name.as_str());
+    match &*atom.predicate {
+        Predicate::FieldReference { .. } => None,
+        _ if is_site_field => Some(()),
+        Predicate::AnyLiteral(literals) => literals.iter().try_for_each(|literal| {
+            if let Literal::Network(IpNet::V4(network)) = literal {
+                starts.push(network.network().to_bits());
+                starts.extend(network.broadcast().to_bits().checked_add(1));
+            }
+            matches!(literal, Literal::Network(_)).then_some(())
+        }),
+        _ => None,
+    }
+}
+
 impl SiteLocal {
+    /// Returns one of a few addresses for which the predicate has, in every site, the result that it has
+    /// for `address`, as the value of the only `group-by` field `name`. Returns `None` if it knows none.
+    #[inline]
+    pub fn find_equivalent_address(&self, name: &str, address: Ipv4Addr) -> Option<Ipv4Addr> {
+        let starts = self.range_starts.get_or_init(|| {
+            let mut starts = vec![0];
+            list_range_starts(&self.build_expression(0).ok()?, &mut starts)?;
+            starts.sort_unstable();
+            Some(starts)
+        });
+        let starts = starts.as_ref().filter(|_| !SITE_FIELDS.contains(&name))?;
+        let count = starts.partition_point(|start| *start <= address.to_bits());
+        Some(starts[count - 1].into())
+    }
+
     /// Returns whether an entity is site-local. `fields` has the names and canonical values of its
     /// `group-by` fields, `hmesh.site` and `hmesh.uplink`. A deserialized predicate that is not
     /// valid Sigma matches nothing.
@@ -113,6 +158,7 @@ impl SiteLocal {
         let site_local = Self {
             selections,
             matcher: Arc::default(),
+            range_starts: Arc::default(),
         };
         site_local.build_expression(node.line)?;
         Ok(site_local)

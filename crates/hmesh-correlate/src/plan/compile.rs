@@ -92,6 +92,10 @@ impl Plan {
             .filter(|leaf| !leaf.path.iter().any(is_sum))
             .map(|leaf| (leaf.id, plan.compute_significance(leaf, &[])))
             .collect();
+        let has_amounts = plan.stages.iter().any(|stage| stage.kind == Kind::ValueSum);
+        for leaf in &mut plan.leaves {
+            leaf.is_verbatim = !has_amounts && crate::verbatim::is_verbatim_leaf(leaf);
+        }
         let mut groups = plan.leaves.chunk_by(|left, right| left.id == right.id);
         match groups.find(|leaves| leaves.len() > 1 || leaves[0].id >= crate::MARK_RULE) {
             Some(leaves) => Err(PlanError::HashCollision(leaves[0].detection_name.clone())),

@@ -85,6 +85,8 @@ pub(crate) struct Leaf {
     /// The fields that any stage on the path groups by.
     pub group_fields: Vec<usize>,
     pub tokens: Vec<Token>,
+    /// The result of [`crate::verbatim::is_verbatim_leaf`].
+    pub is_verbatim: bool,
 }
 
 impl Leaf {

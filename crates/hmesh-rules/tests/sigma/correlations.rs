@@ -477,3 +477,31 @@ fn a_line_of_never_block_that_cannot_work_is_refused_unless_it_is_published() {
         assert!(RulePack::compile(&build_sources(line)).is_ok(), "{line}");
     }
 }
+
+#[test]
+fn addresses_are_equivalent_only_under_a_site_local_of_networks() {
+    for (selection, expected) in [
+        (
+            "{u|cidr: 10.0.0.0/8, hmesh.site|contains: a}",
+            Some("10.0.0.0"),
+        ),
+        (
+            "[{u|cidr|neq: 10.1.2.0/31}, {u|cidr: '::/0'}]",
+            Some("10.1.2.2"),
+        ),
+        ("{hmesh.uplink: satellite}", Some("0.0.0.0")),
+        ("[{u|cidr: 10.0.0.0/8}, {u|endswith: '.3'}]", None),
+        ("{u|re: '3$'}", None),
+        ("{hmesh.site|fieldref: u}", None),
+    ] {
+        let correlation = format!("type: temporal, rules: a, group-by: u, site-local: {selection}");
+        let pack = compile_text(&format_pack(&correlation)).unwrap();
+        let site_local = pack.correlations()[0].site_local.as_ref().unwrap();
+        let actual = site_local.find_equivalent_address("u", [10, 1, 2, 3].into());
+        assert_eq!(
+            actual,
+            expected.map(|text| text.parse().unwrap()),
+            "{selection}"
+        );
+    }
+}
