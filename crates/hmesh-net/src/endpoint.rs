@@ -536,7 +536,16 @@ impl Endpoint {
 }
 
 impl TransportEvent {
-    fn get_connection(&self) -> Option<ConnectionId> {
+    /// Returns the memory that the event takes in a queue.
+    pub(crate) fn measure_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Message { payload, .. } | Self::Probe { payload, .. } => payload.capacity(),
+                Self::Connected { .. } | Self::Closed { .. } => 0,
+            }
+    }
+
+    pub(crate) fn get_connection(&self) -> Option<ConnectionId> {
         match self {
             Self::Connected { connection, .. }
             | Self::Closed { connection }

@@ -1,7 +1,7 @@
 //! The mesh's network layer: QUIC with mutual TLS on one UDP port, a fallback to TCP, and link emulation.
 //!
 //! [`Endpoint`] holds all the logic and does no I/O, so tests and benchmarks run it in virtual time.
-//! [`Transport`] connects it to a socket and a timer.
+//! [`Transport`] connects it to a socket and a timer, and [`AdaptiveTransport`] runs that on a thread while it is busy.
 
 mod config;
 mod congestion;
@@ -18,6 +18,7 @@ mod quic_settings;
 mod tcp;
 mod tls;
 mod transport;
+mod worker;
 
 pub use config::{CongestionControl, NetworkConfig};
 pub use emulation::{EmulatedSite, LinkEmulation, LinkProfile};
@@ -25,6 +26,7 @@ pub use endpoint::{Endpoint, TransportEvent};
 pub use link::Datagram;
 pub use metrics::{ScopeMetrics, TransportMetrics};
 pub use transport::Transport;
+pub use worker::AdaptiveTransport;
 
 /// Why the transport could not start.
 #[derive(Debug, thiserror::Error)]

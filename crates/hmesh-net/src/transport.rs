@@ -4,7 +4,8 @@ use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use hmesh_api::NetworkCommand;
@@ -71,8 +72,9 @@ fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
 /// The mesh's UDP port. It does its I/O only inside [`Self::next_event`], except that each TCP tunnel has a task.
 pub struct Transport {
     endpoint: Endpoint,
-    /// Registered for reading only, because interest in writing wakes the runtime after every send.
-    socket: AsyncFd<UdpSocket>,
+    socket: Arc<UdpSocket>,
+    /// `None` while a worker reads the socket.
+    registration: Option<AsyncFd<Arc<UdpSocket>>>,
     socket_state: UdpSocketState,
     tunnels: Option<Tunnels>,
     local_address: SocketAddr,
@@ -103,18 +105,39 @@ impl Transport {
         let socket_state = UdpSocketState::new((&socket).into())?;
         socket_state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         socket_state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
-        Ok(Self {
+        let mut transport = Self {
             endpoint,
             local_address: socket.local_addr()?,
-            // SAFETY: `socket` owns its descriptor, and is never replaced inside the `AsyncFd`.
-            socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
+            socket: Arc::new(socket),
+            registration: None,
             socket_state,
             tunnels,
             receive_buffers: std::array::from_fn(|_| vec![0; RECEIVE_BUFFER_BYTES]),
             arena: PacketArena::new(RECEIVE_BLOCK_BYTES),
             is_flush_due: false,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-        })
+        };
+        transport.register_socket()?;
+        Ok(transport)
+    }
+
+    /// Makes a received datagram wake the runtime. Interest in writing would wake it after every send.
+    pub(crate) fn register_socket(&mut self) -> io::Result<()> {
+        let socket = self.socket.clone();
+        // SAFETY: `socket` owns its descriptor, and is never replaced inside the `AsyncFd`.
+        let registration = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?;
+        self.registration = Some(registration);
+        Ok(())
+    }
+
+    pub(crate) fn deregister_socket(&mut self) {
+        self.registration = None;
+    }
+
+    /// Returns the number of datagrams sent and received.
+    pub(crate) fn count_packets(&self) -> u64 {
+        let TransportMetrics { site, wan, .. } = &self.endpoint.link.metrics;
+        site.sent_packets + site.received_packets + wan.sent_packets + wan.received_packets
     }
 
     /// The bound address.
@@ -202,7 +225,7 @@ impl Transport {
             // An MTU probe may exceed the interface's limit.
             if let Err(error) = self
                 .socket_state
-                .try_send(self.socket.get_ref().into(), &transmit)
+                .try_send((&*self.socket).into(), &transmit)
                 && Errno::from_io_error(&error) != Some(Errno::MSGSIZE)
             {
                 let count = self.endpoint.link.metrics.count_drop("send_error");
@@ -227,7 +250,7 @@ impl Transport {
         }
     }
 
-    fn poll_next_event(&mut self, context: &mut Context<'_>) -> Poll<TransportEvent> {
+    pub(crate) fn poll_next_event(&mut self, context: &mut Context<'_>) -> Poll<TransportEvent> {
         if let Some(event) = self.try_next_event() {
             return Poll::Ready(event);
         }
@@ -267,31 +290,50 @@ impl Transport {
     }
 
     fn receive_datagrams(&mut self, context: &mut Context<'_>) {
+        let Some(registration) = self.registration.take() else {
+            return;
+        };
+        if let Poll::Ready(Ok(mut readiness)) = registration.poll_read_ready(context) {
+            if self.read_socket() {
+                context.waker().wake_by_ref();
+            } else {
+                readiness.clear_ready();
+                // Registers the waker, unless a datagram has arrived meanwhile.
+                if let Poll::Ready(Ok(_)) = registration.poll_read_ready(context) {
+                    context.waker().wake_by_ref();
+                }
+            }
+        }
+        self.registration = Some(registration);
+    }
+
+    /// Passes what the socket and the tunnels have received to the endpoint. Returns whether the socket has more.
+    pub(crate) fn receive_without_waiting(&mut self) -> bool {
+        if let Some(tunnels) = &mut self.tunnels {
+            tunnels.receive_datagrams(&mut Context::from_waker(Waker::noop()), &mut self.endpoint);
+        }
+        self.read_socket()
+    }
+
+    /// Reads about [`MAX_DATAGRAMS_PER_POLL`] at most. Returns whether more may remain.
+    fn read_socket(&mut self) -> bool {
         let mut datagram_count = 0;
         while datagram_count < MAX_DATAGRAMS_PER_POLL {
             datagram_count += 1;
-            let Poll::Ready(Ok(mut readiness)) = self.socket.poll_read_ready(context) else {
-                return;
-            };
             let mut metadata = [RecvMeta::default(); RECEIVE_BUFFER_COUNT];
             let mut buffers = self
                 .receive_buffers
                 .each_mut()
                 .map(|buffer| IoSliceMut::new(buffer));
-            let filled_count = match readiness.try_io(|socket| {
-                self.socket_state
-                    .recv(socket.get_ref().into(), &mut buffers, &mut metadata)
-            }) {
-                Ok(Ok(filled_count)) => filled_count,
-                Ok(Err(_)) => {
+            let socket = (&*self.socket).into();
+            let filled_count = match self.socket_state.recv(socket, &mut buffers, &mut metadata) {
+                Ok(filled_count) => filled_count,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+                Err(_) => {
                     self.endpoint.link.metrics.count_drop("receive_error");
                     continue;
                 }
-                Err(_would_block) => continue,
             };
-            if filled_count < RECEIVE_BUFFER_COUNT.min(quinn_udp::BATCH_SIZE) {
-                readiness.clear_ready();
-            }
             let now = Instant::now();
             for (buffer, metadata) in buffers.iter().zip(&metadata).take(filled_count) {
                 let mut remote = metadata.addr;
@@ -312,8 +354,11 @@ impl Transport {
                     }
                 }
             }
+            if filled_count < RECEIVE_BUFFER_COUNT.min(quinn_udp::BATCH_SIZE) {
+                return false;
+            }
         }
-        context.waker().wake_by_ref();
+        true
     }
 }
 

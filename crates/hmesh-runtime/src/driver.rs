@@ -1,8 +1,8 @@
 //! Connects the [`Mesh`] state machine to the transport, the disk and the clock.
 //!
 //! Request handlers call the mesh directly under a lock, which is uncontended because they run on
-//! the driver's thread, and then wake the driver task to process the outputs. No call crosses a
-//! thread, and the task has no tick of its own: it sleeps until the mesh's next deadline.
+//! the driver's thread, and then wake the driver task to process the outputs. Only a busy
+//! transport has its own thread, and the task has no tick: it sleeps until the mesh's next deadline.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use hmesh_alerts::{AlertStore, MeshFuture, MeshView};
 use hmesh_correlate::{Observation, RuleSet};
 use hmesh_identity::{NodeId, PublicKey, Role, Uplink};
-use hmesh_net::{Transport, TransportEvent, TransportMetrics};
+use hmesh_net::{AdaptiveTransport, TransportEvent, TransportMetrics};
 use hmesh_proto::{
     ControlError, Coverage, HostHash, LineKey, Lookup, LookupAnswer, Mesh, Now, Output, Position,
     RequestId, SilentHosts, SiteReport, Status, SubmissionId, SubmitError, SyncToken,
@@ -395,7 +395,7 @@ impl MeshView for MeshHandle {
 /// The task that feeds the mesh and executes its outputs.
 pub(crate) struct Driver {
     pub handle: MeshHandle,
-    pub transport: Transport,
+    pub transport: AdaptiveTransport,
     pub messages: mpsc::UnboundedReceiver<DriverMessage>,
     pub alerts: AlertStore,
     pub audit: crate::audit::AuditTrail,
@@ -421,6 +421,7 @@ impl Driver {
                 () = shared.has_outputs.notified() => {}
                 () = &mut timer => {}
             }
+            self.transport.prepare_turn().await;
             let turn_start = Instant::now();
             let Some(deadline_ms) = self.run_turn(&mut shared.state.lock(), event, message) else {
                 return self.transport.shut_down();

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use hmesh_alerts::{AlertStore, AlertStoreOptions};
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Credentials, Identity, Role};
-use hmesh_net::{NetworkConfig, Transport};
+use hmesh_net::{AdaptiveTransport, NetworkConfig, Transport};
 use hmesh_proto::{Mesh, MeshConfig};
 use hmesh_store::{DiskFileSystem, Store};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -182,7 +182,7 @@ impl Service {
             audit: audit.clone(),
             alert_router: alert_router.clone(),
             handle: mesh.clone(),
-            transport,
+            transport: AdaptiveTransport::new(transport),
             messages,
             alerts: alerts.clone(),
             lines: lines.clone(),

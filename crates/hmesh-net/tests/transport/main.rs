@@ -7,3 +7,4 @@ mod sockets;
 mod tcp;
 mod uplink_scenario;
 mod virtual_network;
+mod worker;
