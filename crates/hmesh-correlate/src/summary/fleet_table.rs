@@ -18,10 +18,16 @@ use super::record_store::{
     FeedRecord, PartLevels, RecordId, RecordStore, get_shard, iter_levels, visit_parts,
     visit_selected,
 };
+use super::totals_cache::{TotalsCache, add_to_totals};
 use crate::{CompactBytes, Episode, EvidenceIndex, Key, hash_entity};
 
 /// A queued change takes about 100 bytes, so with this much of the memory limit for each they add a tenth.
 const HEAP_BYTES_PER_CHANGE: usize = 1024;
+/// Cached totals take about 250 bytes, which adds an eighth.
+const HEAP_BYTES_PER_CACHED_ENTITY: usize = 2048;
+const MIN_CACHED_ENTITIES: usize = 16;
+/// The levels of a rule whose parts are whole days. Only such a rule reads more records as the fleet ages.
+const DAILY_LEVELS: PartLevels = 1;
 /// While memory is short, each merged record pays for the visits of this many entities.
 const VISITS_PER_RECORD: usize = 32;
 
@@ -58,6 +64,9 @@ pub struct SummaryCandidate {
 /// of a rule of seconds over the whole day.
 type ChangeKey = (CompactBytes, u8);
 
+/// The levels of the parts of a rule, and its index.
+type SelectedRule = (PartLevels, usize);
+
 /// The cells of a [`ChangeKey`] that have changed since its last evaluation.
 #[derive(Clone)]
 struct PendingChange {
@@ -93,8 +102,12 @@ pub struct FleetTable {
     last_requeued: (u16, u8),
     /// Live events read no earlier day.
     first_live_day: i32,
-    /// A buffer of the evaluation.
+    totals_cache: TotalsCache,
+    /// The number of times that an evaluation has read the records of an entity.
+    read_count: u64,
+    /// Buffers of the evaluation.
     items: Vec<Item>,
+    totals: Vec<Option<f64>>,
 }
 
 fn get_counter_bit(counter: usize) -> u64 {
@@ -226,6 +239,7 @@ impl FleetTable {
     /// Creates a table without partitions, which keeps all records in memory.
     pub fn new(plan: Arc<SummaryPlan>) -> Self {
         Self {
+            totals: vec![None; plan.counters.len()],
             plan,
             store: RecordStore::default(),
             open_feeds: BTreeSet::new(),
@@ -237,6 +251,8 @@ impl FleetTable {
             deferred_changes: BTreeMap::new(),
             last_requeued: (0, 0),
             first_live_day: i32::MIN,
+            totals_cache: TotalsCache::new(usize::MAX),
+            read_count: 0,
             items: Vec::new(),
         }
     }
@@ -245,12 +261,15 @@ impl FleetTable {
     pub fn set_spill(&mut self, index: Box<dyn EvidenceIndex>, max_heap_bytes: usize) {
         self.store.set_spill(index, max_heap_bytes);
         self.max_queued_changes = max_heap_bytes / HEAP_BYTES_PER_CHANGE;
+        self.totals_cache.max_entity_count =
+            (max_heap_bytes / HEAP_BYTES_PER_CACHED_ENTITY).max(MIN_CACHED_ENTITIES);
     }
 
     /// Drops all partitions, feeds and records, and replaces the plan.
     pub fn reset(&mut self, plan: Arc<SummaryPlan>) {
         let former = std::mem::replace(self, Self::new(plan));
         (self.store, self.max_queued_changes) = (former.store, former.max_queued_changes);
+        self.totals_cache.max_entity_count = former.totals_cache.max_entity_count;
         self.store.clear();
     }
 
@@ -331,6 +350,9 @@ impl FleetTable {
         let entity = CompactBytes::from_slice(entity);
         if !self.store.merge_record(&entity, id, body) {
             return;
+        }
+        if id.get_part_level() == 0 {
+            self.totals_cache.add_body(&entity, id.get_day(), body);
         }
         let key = (entity, id.get_part_level());
         if change.is_live
@@ -444,11 +466,12 @@ impl FleetTable {
 
     /// Appends the candidates that the changes of one entity affect, and returns whether there was
     /// an entity. With `is_live`, it takes only those of live batches. A window from `early_from_ms`
-    /// on is also a candidate if its key is one event short.
+    /// on is also a candidate if its key is one event short. Episodes that `is_decided` selects may be omitted.
     pub fn evaluate_entity(
         &mut self,
         is_live: bool,
         early_from_ms: i64,
+        is_decided: impl Fn(&Episode) -> bool,
         candidates: &mut Vec<SummaryCandidate>,
     ) -> bool {
         let [backlog, live] = &mut self.queues;
@@ -463,7 +486,7 @@ impl FleetTable {
             return true;
         };
         // Each with the levels of its parts, so that a long rule does not read the cells of a short one.
-        let mut rules = SmallVec::<[(PartLevels, usize); 16]>::new();
+        let mut rules = SmallVec::<[SelectedRule; 16]>::new();
         let mut mask = change.counter_mask;
         while mask != 0 {
             let counters = self.plan.counters[mask.trailing_zeros() as usize..].iter();
@@ -474,34 +497,89 @@ impl FleetTable {
         rules.sort_unstable();
         rules.dedup();
         for rules in rules.chunk_by(|left, right| left.0 == right.0) {
-            self.find_candidates((&key.0, &change.times), rules, early_from_ms, candidates);
+            let changed = (&key.0, &change.times);
+            let remaining = self.filter_rules(changed, rules, early_from_ms, &is_decided);
+            if !remaining.is_empty() {
+                let times = self.get_read_times(&change.times, rules);
+                self.find_candidates(changed, (&remaining, times), early_from_ms, candidates);
+            }
         }
         true
     }
 
-    /// Evaluates `selected` rules, whose parts have the same levels, after a change in `changed_times`.
+    /// Returns the times of the cells that `selected` rules read after a change in `changed_times`.
+    fn get_read_times(&self, changed_times: &Range<i64>, selected: &[SelectedRule]) -> Range<i64> {
+        let rules = self.plan.rules.rules();
+        let horizons_ms = selected.iter().map(|(_, index)| rules[*index].horizon_ms());
+        let horizon_ms = horizons_ms.max().unwrap_or(0);
+        changed_times.start - horizon_ms..changed_times.end + horizon_ms
+    }
+
+    /// Returns the `selected` rules for which the cached totals do not rule out an undecided episode.
+    fn filter_rules(
+        &mut self,
+        (entity, changed_times): (&CompactBytes, &Range<i64>),
+        selected: &[SelectedRule],
+        early_from_ms: i64,
+        is_decided: impl Fn(&Episode) -> bool,
+    ) -> SmallVec<[SelectedRule; 16]> {
+        let mut remaining = SmallVec::from_slice(selected);
+        let read_times = self.get_read_times(changed_times, selected);
+        let cached = self.totals_cache.find_totals(entity, &read_times);
+        let Some(cached) = cached.filter(|_| selected[0].0 == DAILY_LEVELS) else {
+            return remaining;
+        };
+        cached.copy_totals(&mut self.totals);
+        remaining.retain(|&mut (_, index)| {
+            let (rule, stages) = (&self.plan.rules.rules()[index], &self.plan.stages[index]);
+            if (self.previews.iter_items(&stages[0], &read_times).next()).is_some() {
+                return true;
+            }
+            let end_ms = changed_times.end + rule.horizon_ms() - 1;
+            if compute_share(stages, 0, &self.totals, end_ms > early_from_ms) < 1.0 {
+                return false;
+            }
+            let key = Key {
+                rule: rule.id(),
+                entity: entity.clone(),
+            };
+            let timespan_ms = rule.timespan_ms();
+            let last_ms = end_ms.min(cached.get_end_ms()) - 1;
+            !(changed_times.start.div_euclid(timespan_ms)..=last_ms.div_euclid(timespan_ms))
+                .all(|window| is_decided(&rule.get_episode(&key, window * timespan_ms)))
+        });
+        remaining
+    }
+
+    /// Evaluates `selected` rules, whose parts have the same levels, after a change in `changed_times`. They read
+    /// no cell outside `times`.
     fn find_candidates(
         &mut self,
         (entity, changed_times): (&CompactBytes, &Range<i64>),
-        selected: &[(PartLevels, usize)],
+        (selected, times): (&[SelectedRule], Range<i64>),
         early_from_ms: i64,
         candidates: &mut Vec<SummaryCandidate>,
     ) {
         let (plan, rules, levels) = (&*self.plan, self.plan.rules.rules(), selected[0].0);
         let horizons_ms = selected.iter().map(|(_, index)| rules[*index].horizon_ms());
         let horizon_ms = horizons_ms.max().unwrap_or(0);
-        let times = changed_times.start - horizon_ms..changed_times.end + horizon_ms;
         // A window extends by up to a timespan beyond the times that make it a candidate.
         let window_times = times.start - horizon_ms..times.end + horizon_ms;
         let view = EntityView {
             records: &self.store.load_records(entity, (&window_times, levels)),
             open_feeds: &self.open_feeds,
         };
-        let mut totals = SmallVec::<[_; 128]>::from_elem(None, plan.counters.len());
-        view.visit_entries((&times, levels), |_, entry| {
-            *totals[entry.counter as usize].get_or_insert(0.0) +=
-                entry.content.get_amount().unwrap_or(1.0);
+        let (totals, mut last_day) = (&mut self.totals[..], i32::MIN);
+        totals.fill(None);
+        view.visit_entries((&times, levels), |id, entry| {
+            last_day = last_day.max(id.get_day());
+            add_to_totals(totals, entry);
         });
+        self.read_count += 1;
+        // A flood of distinct keys would only displace the others.
+        if levels == DAILY_LEVELS && view.records.len() > 1 {
+            (self.totals_cache).store_totals(entity, (&times, last_day), totals);
+        }
         for &(_, index) in selected {
             let (rule, stages) = (&rules[index], &plan.stages[index]);
             let times = changed_times.start..changed_times.end + rule.horizon_ms() - 1;
@@ -583,6 +661,11 @@ impl FleetTable {
     /// Does one slice of the deferred work on spilled records. Returns whether there was any.
     pub fn run_index_work(&mut self) -> bool {
         self.store.run_index_work()
+    }
+
+    /// Returns how often an evaluation has read the records of an entity.
+    pub fn get_read_count(&self) -> u64 {
+        self.read_count
     }
 
     /// Returns the number of records in memory, which it counts, and an estimate of their heap memory.

@@ -15,6 +15,7 @@ mod preview;
 mod record;
 mod record_store;
 mod site_table;
+mod totals_cache;
 
 pub use self::fleet_table::{CandidateBasis, FeedId, FleetTable, SummaryCandidate};
 pub use self::nomination::{Nomination, SummaryNominee};

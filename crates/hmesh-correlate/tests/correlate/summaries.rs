@@ -34,6 +34,8 @@ struct Ring {
     early_from_ms: i64,
     /// The holders to which each watch has extended.
     watches: BTreeMap<Episode, BTreeSet<u64>>,
+    /// The episodes that the owner need not return.
+    decided: BTreeSet<Episode>,
     sent_bytes: usize,
     /// The memory limit of each new owner.
     max_owner_bytes: usize,
@@ -104,6 +106,7 @@ impl Ring {
             holders: BTreeMap::new(),
             early_from_ms: i64::MAX,
             watches: BTreeMap::new(),
+            decided: BTreeSet::new(),
             sent_bytes: 0,
             max_owner_bytes,
         }
@@ -192,13 +195,15 @@ impl Ring {
             );
         }
         batches.shuffle(random);
-        let mut candidates = Vec::new();
+        let (mut candidates, is_decided) = (Vec::new(), |episode: &Episode| {
+            self.decided.contains(episode)
+        });
         for (feed, batch) in batches {
             self.sent_bytes += batch.len();
             (self.owner.merge_batch(feed, &batch, random.random())).unwrap();
-            (self.owner).evaluate_entity(true, self.early_from_ms, &mut candidates);
+            (self.owner).evaluate_entity(true, self.early_from_ms, is_decided, &mut candidates);
         }
-        while (self.owner).evaluate_entity(false, self.early_from_ms, &mut candidates)
+        while (self.owner).evaluate_entity(false, self.early_from_ms, is_decided, &mut candidates)
             || self.owner.requeue_shard().is_some()
         {}
         for candidate in candidates {
@@ -300,8 +305,10 @@ fn check_against_oracle(
         let times_ms = definition.evaluate_address(events, address).find_episodes();
         for time_ms in times_ms.into_values() {
             let episode = rule.get_episode(&build_key(rules, address), time_ms);
-            ring.assert_watched(rule, (&episode, time_ms), &facts, seed);
-            episode_count += 1;
+            if !ring.decided.contains(&episode) {
+                ring.assert_watched(rule, (&episode, time_ms), &facts, seed);
+                episode_count += 1;
+            }
         }
     }
     episode_count
@@ -333,6 +340,49 @@ fn every_episode_is_watched_at_each_of_its_holders_despite_late_events_copies_an
     }
     println!("{episode_count} episodes, {watch_count} watches");
     assert!(episode_count > 2500 && watch_count < 8 * episode_count);
+}
+
+#[test]
+fn cached_totals_and_decided_episodes_hide_no_other_episode() {
+    let (mut undecided_count, mut decided_count) = (0, 0);
+    for (seed, mut random) in iterate_seeds(400) {
+        let (definition, events) = generate_scaled_case(&mut random);
+        let rules = compile_definition(&definition);
+        let mut ring = Ring::with_random_limit(&rules, &mut random);
+        for event in events.chunks(1) {
+            ring.add_facts(&extract_facts(&rules, event), ALL_SLOTS);
+            ring.deliver_batches(&mut random);
+            let episode = ring.watches.keys().choose(&mut random);
+            (ring.decided).extend(episode.filter(|_| random.random_bool(0.05)).cloned());
+        }
+        undecided_count += check_against_oracle(&ring, &rules, &definition, &events, seed);
+        decided_count += ring.decided.len();
+    }
+    assert!(decided_count > 100 && undecided_count > 100);
+}
+
+#[test]
+fn a_change_reads_no_record_while_its_key_is_far_below_the_threshold_or_decided() {
+    let rules = compile_rule(
+        "type: event_count, rules: [a], group-by: [source.ip], timespan: 7d, condition: {gte: 50}",
+    );
+    let (mut ring, mut origins) = (Ring::new(&rules), Origins::new(&rules));
+    let mut count_reads = |ring: &mut Ring, nodes: std::ops::Range<u64>, time_ms| {
+        let former_count = ring.owner.get_read_count();
+        for node in nodes {
+            ring.add_facts(&build_event(&mut origins, (node, time_ms), 1), ALL_SLOTS);
+            ring.deliver_batches(&mut ChaCha8Rng::seed_from_u64(0));
+        }
+        ring.owner.get_read_count() - former_count
+    };
+    assert_eq!(count_reads(&mut ring, 0..49, START_MS), 2);
+    assert!(ring.watches.is_empty());
+    assert_eq!(count_reads(&mut ring, 49..51, START_MS), 2);
+    ring.decided = std::mem::take(&mut ring.watches).into_keys().collect();
+    assert_eq!(count_reads(&mut ring, 51..100, START_MS), 0);
+    let next_window_ms = ring.decided.first().unwrap().get_time_range().end;
+    count_reads(&mut ring, 0..1, next_window_ms);
+    assert_eq!(ring.watches.len(), 1);
 }
 
 #[test]
@@ -568,7 +618,8 @@ fn a_replaced_feed_counts_no_longer_and_a_damaged_batch_causes_no_panic() {
             damaged.splice(index..index + random.random_range(0..2), [random.random()]);
         }
         refused_count += usize::from(ring.owner.merge_batch(feed, &damaged, true).is_none());
-        ring.owner.evaluate_entity(true, 0, &mut Vec::new());
+        ring.owner
+            .evaluate_entity(true, 0, |_| false, &mut Vec::new());
     }
     assert!((10_000..20_000).contains(&refused_count));
 }

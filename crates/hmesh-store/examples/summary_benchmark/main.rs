@@ -152,7 +152,7 @@ fn measure_handoff(
         }
     }
     measure_cpu(&mut evaluate_s, || {
-        while owner.evaluate_entity(false, i64::MAX, &mut candidates)
+        while owner.evaluate_entity(false, i64::MAX, |_| false, &mut candidates)
             || owner.requeue_shard().is_some()
         {}
     });

@@ -136,7 +136,7 @@ impl Owner {
         } else {
             i64::MAX
         };
-        while (self.table).evaluate_entity(true, early_from_ms, &mut candidates) {}
+        while (self.table).evaluate_entity(true, early_from_ms, |_| false, &mut candidates) {}
         for candidate in candidates {
             if !self.decider.decided.contains(&candidate.episode) {
                 self.extend_watch(candidate, stored);

@@ -404,8 +404,10 @@ impl SummaryOwner {
     ) -> bool {
         let is_live = evaluation == Evaluation::Live;
         let (early_from_ms, mut candidates) = (context.unix_ms - EARLY_AGE_MS, Vec::new());
-        let has_more = (0..limit)
-            .all(|_| (self.table).evaluate_entity(is_live, early_from_ms, &mut candidates));
+        let is_decided = |episode: &Episode| self.watches.is_decided(episode);
+        let has_more = (0..limit).all(|_| {
+            (self.table).evaluate_entity(is_live, early_from_ms, is_decided, &mut candidates)
+        });
         // Most episodes of stored records are decided, which another site's list may be about to show.
         let awaits_claims = !is_live && !candidates.is_empty() && self.may_lack_claims(context);
         for candidate in candidates {
