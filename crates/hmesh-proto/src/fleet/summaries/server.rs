@@ -9,6 +9,7 @@ use hmesh_correlate::{
     split_postings,
 };
 use hmesh_identity::SiteId;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::get_first_retained_day;
@@ -29,12 +30,29 @@ const MAX_WATCHES: usize = 1 << 20;
 
 struct ServedSite {
     held: HeldSummaries,
-    feeds: BTreeMap<ConnectionId, ServedFeed>,
+    feeds: BTreeMap<ConnectionId, Box<ServedFeed>>,
     /// A cache of the feeds of each partition. A server has hundreds of feeds of one site.
-    subscribers: BTreeMap<u16, SmallVec<[ConnectionId; 4]>>,
+    subscribers: FxHashMap<u16, SmallVec<[ConnectionId; 2]>>,
+    /// Includes the hash of the entity of every watch, so that other facts need no visit to their feeds.
+    watched_entities: FxHashSet<u64>,
+    /// At this size, the entities of ended watches are removed from `watched_entities`.
+    max_watched_entities: usize,
 }
 
 impl ServedSite {
+    /// Must precede the start of each watch.
+    fn add_watched_entity(&mut self, entity_hash: u64) {
+        if self.watched_entities.len() >= self.max_watched_entities {
+            let watches = (self.feeds.values()).flat_map(|feed| feed.keys.iter_watches());
+            let hashes = Vec::from_iter(watches.map(|(_, watch)| watch.key.get_entity_hash()));
+            self.watched_entities = hashes.iter().copied().collect();
+            // The visits to the feeds and their watches are paid for by the insertions until the next.
+            self.max_watched_entities =
+                self.watched_entities.len() + hashes.len() / 4 + self.feeds.len();
+        }
+        self.watched_entities.insert(entity_hash);
+    }
+
     /// Calls `visit` with the feeds of `partition`, and schedules a flush of those for which it returns true.
     fn visit_subscribers(
         &mut self,
@@ -61,12 +79,15 @@ impl ServedSite {
         priority: Priority,
         urgency: Urgency,
     ) {
-        for update in updates.drain(..) {
-            self.visit_subscribers(context, update.partition, urgency, |_, feed| {
-                feed.queue_update(update.clone(), priority);
-                true
-            });
+        if !self.feeds.is_empty() {
+            for updates in updates.chunk_by(|left, right| left.partition == right.partition) {
+                self.visit_subscribers(context, updates[0].partition, urgency, |_, feed| {
+                    (updates.iter()).for_each(|update| feed.queue_update(update.clone(), priority));
+                    true
+                });
+            }
         }
+        updates.clear();
     }
 }
 
@@ -107,7 +128,9 @@ impl SummaryServer {
         self.sites.entry(site).or_insert_with(|| ServedSite {
             held: HeldSummaries::open(context, site, &plan),
             feeds: BTreeMap::new(),
-            subscribers: BTreeMap::new(),
+            subscribers: FxHashMap::default(),
+            watched_entities: FxHashSet::default(),
+            max_watched_entities: 0,
         })
     }
 
@@ -143,7 +166,7 @@ impl SummaryServer {
             .get(&site)
             .into_iter()
             .flat_map(|served| &served.feeds);
-        feeds.map(|(connection, feed)| (*connection, feed))
+        feeds.map(|(connection, feed)| (*connection, &**feed))
     }
 
     /// Sends `facts` of watched keys that this node does not hold.
@@ -209,7 +232,7 @@ impl SummaryServer {
             .is_some_and(|ms| clock_ms - ms < BACKLOG_PAUSE_MS)
             && (self.busy_feeds.iter())
                 .filter_map(|(site, connection)| self.sites.get(site)?.feeds.get(connection))
-                .any(ServedFeed::has_snapshot)
+                .any(|feed| feed.has_snapshot())
     }
 
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
@@ -234,9 +257,13 @@ impl SummaryServer {
         {
             return self.handle_subscription(context, replicas, key, feed, (partitions, counters));
         }
-        let Some(ServedSite { held, feeds, .. }) = self.sites.get_mut(&site) else {
+        let Some(served) = self.sites.get_mut(&site) else {
             return;
         };
+        if let SummaryRequest::Watch { selector, .. } = &request {
+            served.add_watched_entity(selector.key.get_entity_hash());
+        }
+        let ServedSite { held, feeds, .. } = served;
         let Some(feed) = feeds.get_mut(&connection) else {
             return;
         };
@@ -291,7 +318,7 @@ impl SummaryServer {
         let continued = (served.feeds.remove(&connection)).filter(|feed| feed.id == id);
         let mut feed = continued.unwrap_or_else(|| {
             send_partial_expiry(context, key, &Coverage::default());
-            ServedFeed::new(key, id, counters, &served.held)
+            Box::new(ServedFeed::new(key, id, counters, &served.held))
         });
         feed.keys.review_history(&context.logs);
         feed.set_partitions(partitions);
@@ -320,7 +347,11 @@ impl SummaryServer {
         };
         served.held.add_facts(facts, &mut self.updates);
         served.queue_updates(context, &mut self.updates, priority, urgency);
-        for (entity_hash, posting) in split_postings(facts) {
+        let has_feeds = !served.feeds.is_empty();
+        for (entity_hash, posting) in split_postings(facts).take_while(|_| has_feeds) {
+            if !is_backlog && !served.watched_entities.contains(&entity_hash) {
+                continue;
+            }
             let partition = (entity_hash >> (u64::BITS - PARTITION_BITS)) as u16;
             served.visit_subscribers(context, partition, urgency, |context, feed| {
                 if is_backlog {
