@@ -386,6 +386,24 @@ fn a_change_reads_no_record_while_its_key_is_far_below_the_threshold_or_decided(
 }
 
 #[test]
+fn the_cached_totals_of_a_long_rule_follow_the_later_days_of_a_short_one() {
+    let correlations = [("short", "a", "1d", 2), ("long", "b", "7d", 50)].map(|(name, listed, timespan, count)| {
+        format_rule(name, &format!(
+            "type: event_count, rules: [{listed}], group-by: [source.ip], timespan: {timespan}, condition: {{gte: {count}}}"
+        ))
+    });
+    let rules = try_compile_rules(&correlations.concat()).unwrap();
+    let (mut ring, mut origins) = (Ring::new(&rules), Origins::new(&rules));
+    for (node, kind, day) in [(1, "b", 0), (2, "b", 0), (1, "a", 2), (2, "a", 2)] {
+        let fields = format!(r#""kind":"{kind}","source.ip":"10.0.0.1""#);
+        let facts = origins.acknowledge_event(node, START_MS + day * DAY_MS, &fields);
+        ring.add_facts(&facts, ALL_SLOTS);
+        ring.deliver_batches(&mut ChaCha8Rng::seed_from_u64(0));
+    }
+    assert_eq!((ring.watches.len(), ring.owner.get_read_count()), (1, 3));
+}
+
+#[test]
 fn every_episode_of_a_changed_rule_is_watched() {
     let (mut episode_count, mut kept_count) = (0, 0);
     for (seed, mut random) in iterate_seeds(300) {
