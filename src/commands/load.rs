@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use hmesh_bench::load::{LoadOptions, Plan, Record, Workload, check_records, run_load};
+use hmesh_bench::load::{
+    LoadOptions, Plan, Record, Workload, check_records, run_load, send_history_share,
+};
 use hmesh_cluster::{Cluster, get_unix_ms, write_rules};
 
 /// The time to plan a load that has no agreed start time.
@@ -116,6 +118,7 @@ impl RunArguments {
             .map_or(get_unix_ms() + START_DELAY_MS, |start_s| {
                 i64::from(start_s) * 1_000
             });
+        send_history_share(&cluster, &mut self.options, start_ms)?;
         let record = run_load(
             &cluster,
             Plan::new(self.options, cluster.get_layout().clone(), start_ms)?,

@@ -108,13 +108,12 @@ fn each_command_has_taken_effect_when_it_returns() {
     expect_success(run_action(up));
 }
 
-#[test]
-fn the_records_of_two_machines_merge_into_one_checked_load() {
-    let workspace = Workspace::new();
-    // Addresses that only this test uses, because `init` does not reserve ports.
+/// Starts the workspace's fleet on two machines, and runs a load with `options` on both after `delay_s`.
+fn run_load_on_two_machines(workspace: &Workspace, base_port: u16, delay_s: i64, options: &str) {
+    // Addresses that only this process uses, because `init` does not reserve ports.
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let machines = format!("127.{high}.{low}.2,127.{high}.{low}.3");
-    expect_success(workspace.run_command(&format!("cluster init --dir original --topology topology.toml --rules rules --machines {machines} --base-port 9730")));
+    expect_success(workspace.run_command(&format!("cluster init --dir original --topology topology.toml --rules rules --machines {machines} --base-port {base_port}")));
     std::fs::rename(
         workspace.0.path().join("original"),
         workspace.0.path().join("bundle"),
@@ -123,16 +122,36 @@ fn the_records_of_two_machines_merge_into_one_checked_load() {
     let run_on_machines = |command: &str| {
         std::thread::scope(|scope| {
             for machine in ["0", "1"] {
-                let (workspace, command) = (&workspace, command.replace('#', machine));
+                let command = command.replace('#', machine);
                 scope.spawn(move || expect_success(workspace.run_command(&command)));
             }
         })
     };
     run_on_machines("cluster join --dir machine# --bundle bundle --machine #");
-    let start_s = get_unix_ms() / 1_000 + 11;
+    let start_s = get_unix_ms() / 1_000 + delay_s;
     run_on_machines(&format!(
-        "load run steady --dir machine# --duration-s 10 --start-at {start_s} --record #.record"
+        "load run steady --dir machine# {options} --start-at {start_s} --record #.record"
     ));
+}
+
+#[test]
+fn two_machines_each_send_their_share_of_the_history() {
+    let workspace = Workspace::new();
+    std::fs::remove_dir_all(workspace.0.path().join("rules")).unwrap();
+    expect_success(workspace.run_command("load rules rules --workload production"));
+    let options = "--workload production --aged-millions 0.02 --duration-s 10 --rate 50";
+    run_load_on_two_machines(&workspace, 9750, 60, options);
+    let report = workspace.read_json("load check 0.record 1.record --json");
+    let get_count = |pointer| report.pointer(pointer).and_then(Value::as_u64).unwrap();
+    assert!(
+        get_count("/correctness/required_episode_count") > get_count("/detection_ms/all/count")
+    );
+}
+
+#[test]
+fn the_records_of_two_machines_merge_into_one_checked_load() {
+    let workspace = Workspace::new();
+    run_load_on_two_machines(&workspace, 9730, 11, "--duration-s 10");
 
     expect_failure(
         workspace.run_command("load check 0.record"),

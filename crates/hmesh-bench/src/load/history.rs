@@ -123,6 +123,62 @@ fn find_boundary_start_ms(options: &LoadOptions, history_end_ms: i64) -> anyhow:
     Ok(start_ms)
 }
 
+fn send_local_history(cluster: &Cluster, plan: &Plan) -> anyhow::Result<()> {
+    let (start, mut event_count) = (Instant::now(), 0);
+    for step in 0..STEP_COUNT {
+        let mut events = plan.generate_history(step);
+        events.retain(|event| cluster.is_local(event.host));
+        let requests = Vec::from_iter(
+            (events.chunk_by(|left, right| left.host == right.host))
+                .flat_map(|events| events.chunks(LINES_PER_REQUEST)),
+        );
+        let indexes = Vec::from_iter(0..requests.len());
+        map_parallel(&indexes, |index| {
+            send_events(cluster, plan, requests[index])
+        })
+        .into_iter()
+        .collect::<anyhow::Result<()>>()?;
+        event_count += events.len();
+        if (step + 1).is_multiple_of(STEP_COUNT / 4) {
+            let day = (step + 1) as f64 / 24.0;
+            eprintln!(
+                "day {day:.1}: {event_count} events after {:.1?}",
+                start.elapsed()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Sends this machine's share of the history that `options` ask for, before a load at the agreed `start_ms`.
+/// All machines derive its end from that time.
+pub fn send_history_share(
+    cluster: &Cluster,
+    options: &mut LoadOptions,
+    start_ms: i64,
+) -> anyhow::Result<()> {
+    if options.aged_millions.is_none() {
+        return Ok(());
+    }
+    let end_ms = *options.history_end_ms.insert(start_ms - STEP_MS);
+    ensure!(
+        (end_ms..start_ms - RECONNECT_MS).contains(&get_unix_ms()),
+        "--aged-millions needs a --start-at within the next hour that leaves time to send the history"
+    );
+    ensure!(
+        !options.handoff && !options.recovery,
+        "only `hmesh bench` supports --handoff and --recovery"
+    );
+    let middle_ms = start_ms + options.get_duration_ms() / 2;
+    ensure!(
+        options.continuing_keys == 0 || middle_ms % WEEK_MS == 0,
+        "--continuing-keys needs the middle of the load on a Thursday at 00:00 UTC, but it is {}",
+        hmesh_proto::Timestamp(middle_ms)
+    );
+    let plan = Plan::new(options.clone(), cluster.get_layout().clone(), start_ms)?;
+    send_local_history(cluster, &plan)
+}
+
 /// Sends the history that `options` ask for, waits until the fleet is idle, and returns the start time of the load.
 pub fn send_history(cluster: &Cluster, options: &mut LoadOptions) -> anyhow::Result<i64> {
     if options.aged_millions.is_none() {
@@ -139,28 +195,8 @@ pub fn send_history(cluster: &Cluster, options: &mut LoadOptions) -> anyhow::Res
         cluster.get_layout().clone(),
         find_start_ms()?,
     )?;
-    let (start, mut event_count) = (Instant::now(), 0);
-    for step in 0..STEP_COUNT {
-        let events = plan.generate_history(step);
-        let requests = Vec::from_iter(
-            (events.chunk_by(|left, right| left.host == right.host))
-                .flat_map(|events| events.chunks(LINES_PER_REQUEST)),
-        );
-        let indexes = Vec::from_iter(0..requests.len());
-        map_parallel(&indexes, |index| {
-            send_events(cluster, &plan, requests[index])
-        })
-        .into_iter()
-        .collect::<anyhow::Result<()>>()?;
-        event_count += events.len();
-        if (step + 1).is_multiple_of(STEP_COUNT / 4) {
-            let day = (step + 1) as f64 / 24.0;
-            eprintln!(
-                "day {day:.1}: {event_count} events after {:.1?}",
-                start.elapsed()
-            );
-        }
-    }
+    let start = Instant::now();
+    send_local_history(cluster, &plan)?;
     let history_end = Instant::now();
     wait_until_idle(cluster).context("after the history")?;
     eprintln!("the fleet was idle after {:.1?}", start.elapsed());

@@ -42,7 +42,7 @@ mod workload;
 
 pub use aged::{age_cluster, check_late_episodes};
 pub use check::check_records;
-pub use history::send_history;
+pub use history::{send_history, send_history_share};
 pub use options::LoadOptions;
 pub use outage::{OutageOptions, run_outage_benchmark};
 pub use plan::Plan;

@@ -86,7 +86,7 @@ pub struct LoadOptions {
     /// the last shore site are cut off until the cut ends
     #[arg(long)]
     pub(super) history_millions: Option<f64>,
-    /// `bench` only: first send this many million matching events of the last 20.5 days. Needs the production load
+    /// First send this many million matching events of the last 20.5 days. Needs the production load
     #[arg(long, conflicts_with = "history_millions")]
     pub(super) aged_millions: Option<f64>,
     /// Put the next boundary of the weekly windows in the middle of the load. This many more addresses

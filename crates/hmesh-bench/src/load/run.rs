@@ -28,7 +28,7 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
     );
     ensure!(
         plan.options.aged_millions.is_none() || plan.options.history_end_ms.is_some(),
-        "only `hmesh bench` sends the history of --aged-millions"
+        "only `hmesh bench SCENARIO` and `hmesh load run` send the history of --aged-millions"
     );
     let rules = cluster
         .get_rules_directory()
