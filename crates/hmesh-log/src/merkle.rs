@@ -113,33 +113,59 @@ fn is_any_selected(selection: u64, range: &Range<usize>) -> bool {
     range.clone().any(|index| selection >> index & 1 == 1)
 }
 
-/// Returns the root over the `leaves` of one chunk; the root of no leaves is all zeros.
+/// All hashes of one chunk's tree, from which its root and any path are read without further hashing.
+pub struct Tree {
+    /// The leaves, and then each level above them.
+    hashes: SmallVec<[Hash; 2 * CHUNK_ENTRIES as usize]>,
+    leaf_count: usize,
+}
+
+impl Tree {
+    /// Hashes the levels above `leaves`.
+    pub fn new(leaves: &[Hash]) -> Self {
+        let (mut hashes, mut start) = (SmallVec::from_slice(leaves), 0);
+        // Pairing each level, and carrying an odd hash upward, yields the shape of `split_range`.
+        while let level @ [_, _, ..] = &hashes[start..] {
+            let mut parents = hash_blocks(BRANCH_KEY, level.as_flattened().as_chunks().0);
+            parents.extend_from_slice(level.as_chunks::<2>().1);
+            start = hashes.len();
+            hashes.extend_from_slice(&parents);
+        }
+        let leaf_count = leaves.len();
+        Tree { hashes, leaf_count }
+    }
+
+    /// Returns the root, which is all zeros if there are no leaves.
+    pub fn get_root(&self) -> Hash {
+        self.hashes.last().copied().unwrap_or_default()
+    }
+
+    /// Returns the roots of the largest subtrees that hold no selected leaf, left to right.
+    pub fn build_path(&self, selection: u64) -> Vec<Hash> {
+        let mut path = Vec::with_capacity(CHUNK_ENTRIES.ilog2() as usize);
+        self.collect_path(0..self.leaf_count, selection, &mut path);
+        path
+    }
+
+    fn collect_path(&self, range: Range<usize>, selection: u64, path: &mut Vec<Hash>) {
+        if !is_any_selected(selection, &range) {
+            let height = range.len().next_power_of_two().ilog2();
+            let level_lengths = (0..height).map(|level| self.leaf_count.div_ceil(1 << level));
+            path.push(self.hashes[level_lengths.sum::<usize>() + (range.start >> height)]);
+        } else if range.len() > 1 {
+            for half in split_range(range) {
+                self.collect_path(half, selection, path);
+            }
+        }
+    }
+}
+
+/// Returns the root over the `leaves` of one chunk.
 pub fn compute_root(leaves: &[Hash]) -> Hash {
-    match leaves {
-        [] => Hash::default(),
-        [leaf] => *leaf,
-        [left, right] => hash_branch(*left, *right),
-        _ => {
-            // Pairing each level, and carrying an odd hash upward, yields the shape of `split_range`.
-            let mut parents = hash_blocks(BRANCH_KEY, leaves.as_flattened().as_chunks().0);
-            parents.extend_from_slice(leaves.as_chunks::<2>().1);
-            compute_root(&parents)
-        }
-    }
+    Tree::new(leaves).get_root()
 }
 
-/// Appends the roots of the largest subtrees of `range` that hold no selected leaf, left to right.
-pub fn collect_path(leaves: &[Hash], range: Range<usize>, selection: u64, path: &mut Vec<Hash>) {
-    if !is_any_selected(selection, &range) {
-        path.push(compute_root(&leaves[range]));
-    } else if range.len() > 1 {
-        for half in split_range(range) {
-            collect_path(leaves, half, selection, path);
-        }
-    }
-}
-
-/// Recomputes the root of `range` from the selected leaves and the result of [`collect_path`].
+/// Recomputes the root of `range` from the selected leaves and the result of [`Tree::build_path`].
 pub fn rebuild_root(
     range: Range<usize>,
     selection: u64,
@@ -157,7 +183,7 @@ pub fn rebuild_root(
     }
 }
 
-/// Appends what [`collect_path`] gives for the first selected leaf alone. The other arguments are
+/// Appends what [`Tree::build_path`] gives for the first selected leaf alone. The other arguments are
 /// those of [`rebuild_root`].
 pub fn collect_first_leaf_path(
     range: Range<usize>,
@@ -205,8 +231,8 @@ mod tests {
                 .map(|index| hash_leaf(&[index as u8]))
                 .collect();
             let selection = random.random::<u64>() & random.random::<u64>() | 1 << (leaf_count / 2);
-            let mut path = Vec::new();
-            collect_path(&leaves, 0..leaf_count, selection, &mut path);
+            let tree = Tree::new(&leaves);
+            let path = tree.build_path(selection);
             let mut selected: Vec<Hash> = (0..leaf_count)
                 .filter(|index| selection >> index & 1 == 1)
                 .map(|index| leaves[index])
@@ -220,9 +246,8 @@ mod tests {
                 )
             };
             assert_eq!(rebuild(&selected), Some(compute_root(&leaves)));
-            let (mut expected_path, mut first_leaf_path) = (Vec::new(), Vec::new());
-            let first_selection = 1 << selection.trailing_zeros();
-            collect_path(&leaves, 0..leaf_count, first_selection, &mut expected_path);
+            let mut first_leaf_path = Vec::new();
+            let expected_path = tree.build_path(1 << selection.trailing_zeros());
             collect_first_leaf_path(
                 0..leaf_count,
                 selection,

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use hmesh_correlate::{Fact, Observation, ObservationOrigin, Rule};
 use hmesh_identity::{Certificate, Identity, SignedMessage};
-use hmesh_log::merkle::{
-    Hash, Head, collect_first_leaf_path, collect_path, hash_leaf, rebuild_root,
-};
+use hmesh_log::merkle::{Hash, Head, Tree, collect_first_leaf_path, hash_leaf, rebuild_root};
 use hmesh_log::{
     CHUNK_ENTRIES, Chunk, ChunkId, Entries, Position, decode_observation, derive_facts,
     get_event_time,
@@ -62,10 +60,13 @@ impl ProvenFact {
     }
 }
 
+fn iter_offsets(selection: u64) -> impl Iterator<Item = u8> {
+    (0..CHUNK_ENTRIES as u8).filter(move |offset| selection >> offset & 1 == 1)
+}
+
 impl ChunkProof {
     fn iter_entries(&self) -> impl Iterator<Item = (Position, &[u8])> {
-        (0..CHUNK_ENTRIES as u8)
-            .filter(|offset| self.selection >> offset & 1 == 1)
+        iter_offsets(self.selection)
             .map(|offset| self.chunk.get_position(offset))
             .zip(self.entries.iter())
     }
@@ -94,29 +95,24 @@ pub(crate) fn extract_surplus_facts(rule: &Rule, facts: &mut Vec<ProvenFact>) ->
 }
 
 impl Proof {
-    /// Adds the selected entries of `chunk` that its verified head covers.
+    /// Adds the selected entries of `chunk` that its head covers. If there are any, returns the root
+    /// with which the caller can check that head.
     pub fn add_entries(
         &mut self,
         id: ChunkId,
         chunk: &Chunk,
         selection: u64,
         certificate: &Certificate,
-    ) {
-        let Some(head) = chunk.verified_head else {
-            return;
-        };
+    ) -> Option<Hash> {
+        let head = chunk.head?;
         let selection = selection & u64::MAX >> (CHUNK_ENTRIES - u64::from(head.entry_count));
         if selection == 0 {
-            return;
+            return None;
         }
-        let leaves = chunk.hash_leaves(head.entry_count);
-        let (mut entries, mut path) = (Entries::default(), Vec::new());
-        collect_path(&leaves, 0..leaves.len(), selection, &mut path);
-        for (offset, entry) in chunk.entries.iter().enumerate() {
-            if selection >> offset & 1 == 1 {
-                entries.push(entry);
-            }
-        }
+        let tree = Tree::new(&chunk.hash_leaves(head.entry_count));
+        let entries = (iter_offsets(selection))
+            .filter_map(|offset| chunk.iter_from(offset).next())
+            .collect();
         let certificate_index = self.add_certificate(certificate);
         self.chunks.push(ChunkProof {
             certificate_index,
@@ -124,8 +120,9 @@ impl Proof {
             head,
             selection,
             entries,
-            path,
+            path: tree.build_path(selection),
         });
+        Some(tree.get_root())
     }
 
     /// Adds the content of `other`, which must have passed [`Proof::verify`].

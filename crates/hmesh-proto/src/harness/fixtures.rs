@@ -175,11 +175,9 @@ pub fn sign_events(origin: &Credentials, key: &Key, event_ids: std::ops::Range<u
 pub fn build_proof<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> Proof {
     let mut proof = Proof::default();
     for piece in pieces {
-        let mut chunk = Chunk::from_piece(piece);
-        chunk.verified_head = piece.head;
         proof.add_entries(
             piece.chunk,
-            &chunk,
+            &Chunk::from_piece(piece),
             u64::MAX,
             piece.certificate.as_ref().unwrap(),
         );

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_identity::{PublicKey, SIGNATURES_PER_BATCH};
+use hmesh_identity::{PublicKey, SIGNATURES_PER_BATCH, SignedMessage};
 use rustc_hash::FxHashSet;
 
 use super::{ChunkId, Coverage, LogStore, Position, Proof};
@@ -51,18 +51,25 @@ impl LogStore {
                 let key = self.get_origin(id.log)?.public_key;
                 self.open_chunk(*id).build_signed_message(*id, key)
             };
-            let messages: Option<Vec<_>> = batch.iter().map(build_message).collect();
-            let is_valid = messages.is_some_and(|messages| self.trust.verify_signatures(messages));
-            for &id in batch {
-                if is_valid {
-                    let chunk = self.open_chunk(id);
-                    chunk.verified_head = chunk.head;
-                    self.signature_check_count += 1;
-                } else {
-                    self.verify_chunk(id);
-                }
+            let messages = batch.iter().map(build_message).collect();
+            self.verify_heads(batch, messages);
+        }
+    }
+
+    /// Checks the heads of `ids`: together if their `messages` are known, and singly if that fails.
+    /// Returns whether they have passed together.
+    fn verify_heads(&mut self, ids: &[ChunkId], messages: Option<Vec<SignedMessage>>) -> bool {
+        let is_valid = messages.is_some_and(|messages| self.trust.verify_signatures(messages));
+        for &id in ids {
+            if is_valid {
+                let chunk = self.open_chunk(id);
+                chunk.verified_head = chunk.head;
+                self.signature_check_count += 1;
+            } else {
+                self.verify_chunk(id);
             }
         }
+        is_valid
     }
 
     pub(super) fn verify_sealed_chunks(&mut self) {
@@ -128,14 +135,33 @@ impl LogStore {
                 *selections.entry(position.get_chunk()).or_default() |= 1 << position.get_offset();
             }
         }
-        let mut proof = Proof::default();
-        self.verify_chunks(selections.keys().copied());
-        for (id, selection) in selections {
-            if let Some(origin) = self.get_origin(id.log) {
-                proof.add_entries(id, self.open_chunk(id), selection, &origin.certificate);
+        let (proof, unchecked) = self.build_unchecked_proof(&selections);
+        let (ids, messages) = unchecked.into_iter().unzip::<_, _, Vec<_>, _>();
+        match self.verify_heads(&ids, Some(messages)) {
+            true => proof,
+            // The chunks with a false head have been cut back to their last valid one.
+            false => self.build_unchecked_proof(&selections).0,
+        }
+    }
+
+    /// Returns the proof of `selections`, and the signatures in it that have yet to be checked.
+    fn build_unchecked_proof(
+        &mut self,
+        selections: &BTreeMap<ChunkId, u64>,
+    ) -> (Proof, Vec<(ChunkId, SignedMessage)>) {
+        let (mut proof, mut unchecked) = (Proof::default(), Vec::new());
+        for (&id, &selection) in selections {
+            let Some(origin) = self.get_origin(id.log) else {
+                continue;
+            };
+            let chunk = self.open_chunk(id);
+            if let Some(root) = proof.add_entries(id, chunk, selection, &origin.certificate)
+                && let Some(head) = chunk.head.filter(|_| !chunk.is_head_verified())
+            {
+                unchecked.push((id, head.to_signed_message(origin.public_key, id, root)));
             }
         }
-        proof
+        (proof, unchecked)
     }
 
     /// Returns the held positions that a revocation covers.
