@@ -24,6 +24,7 @@
 //! | `fleet::ring` | which partitions a node owns, and which holders feed it |
 //! | `detect::replicas` | the index of each held site; on a side without a complete holder, a partial one |
 //! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
+//! | `detect::attestation` | a second holder's signature that a feed server's own verdict is logged |
 //! | `detect::alert_evidence` | from an alert to evidence, for `evidence-of` |
 //! | `detect::abandoned_searches` | reports the searches that have exhausted their budget |
 //! | `control` | operators' commands, and analysts' actions |

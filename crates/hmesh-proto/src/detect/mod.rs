@@ -2,6 +2,7 @@
 
 pub mod abandoned_searches;
 pub mod alert_evidence;
+pub mod attestation;
 pub mod decider;
 pub mod proof_server;
 pub mod replicas;

@@ -339,6 +339,13 @@ impl<'a> Generator<'a> {
         body.sign(&self.fleet.hosts[self.sender].credentials)
     }
 
+    fn generate_attestation(&mut self) -> crate::wire::Attestation {
+        crate::wire::Attestation {
+            certificate: self.generate_identity().certificate,
+            signature: self.fleet.hosts[self.sender].credentials.sign(&[]),
+        }
+    }
+
     fn generate_partitions(&mut self) -> Vec<u16> {
         if self.is_unusual() {
             self.generate_value()
@@ -539,7 +546,11 @@ impl<'a> Generator<'a> {
                 asker: self.generate_node(),
                 hosts: self.generate_list(Self::generate_value),
             },
-            16 => SiteMessage::Lagging,
+            16 if self.generate_value() => SiteMessage::Lagging,
+            16 if self.generate_value() => {
+                SiteMessage::RequestAttestation(self.generate_position())
+            }
+            16 => SiteMessage::Attestation(self.generate_position(), self.generate_attestation()),
             15 => SiteMessage::FoundHosts(self.generate_list(Self::generate_value)),
             _ => SiteMessage::Summary(self.generate_coverage()),
         }
@@ -647,6 +658,11 @@ impl<'a> Generator<'a> {
             8 => reply(SummaryReply::Complete(self.generate_value())),
             9 => reply(SummaryReply::Degraded(self.generate_value())),
             10 => reply(SummaryReply::ReceivingBacklog),
+            11 if self.is_unusual() => Message::AttestedVerdict(
+                priority,
+                self.generate_verdict().into(),
+                self.generate_attestation(),
+            ),
             11 => reply(SummaryReply::Verdict(
                 priority,
                 self.generate_verdict().into(),

@@ -25,7 +25,8 @@ use crate::site::tree::{
     handle_members_request, handle_summary_request, request_members,
 };
 use crate::wire::{
-    Decoder, Fragment, Message, Priority, Purpose, SiteMessage, SummaryReply, SyncMessage,
+    Decoder, Fragment, Message, Priority, Purpose, SiteMessage, SummaryReply, SummaryRequest,
+    SyncMessage,
 };
 
 /// With more than this waiting for the disk, peers' entries are refused.
@@ -298,6 +299,7 @@ impl Mesh {
             Message::SummaryRequest(site, request) if is_shore_link => {
                 let key = (site, connection);
                 (self.preview_relay).handle_feed_request(&mut self.context, key, &request);
+                self.attest_requested_verdicts(key, &request);
                 (self.feed_server).handle_request(
                     &mut self.context,
                     &mut self.replicas,
@@ -307,6 +309,17 @@ impl Mesh {
             }
             Message::SummaryReply(site, feed, reply) if is_shore_link => {
                 self.route_summary_reply((site, connection), feed, reply)
+            }
+            Message::AttestedVerdict(_, verdict, attestation) if is_shore_link => {
+                if self.ring.get_feed_link(peer.site) == Some(connection) {
+                    self.decider.handle_feed_verdict(
+                        &mut self.context,
+                        &mut self.replicas,
+                        &mut self.ring,
+                        (peer.site, connection),
+                        (verdict.into_vec(), Some(&attestation)),
+                    )
+                }
             }
             Message::PreviewRequest(site, id, request) if is_shore_link => (self.preview_relay)
                 .handle_request(&mut self.context, (site, connection, id), request),
@@ -372,6 +385,19 @@ impl Mesh {
                 signature,
             ),
             _ => self.context.reject_link(connection, "message_unauthorized"),
+        }
+    }
+
+    fn attest_requested_verdicts(&mut self, key: SubscriptionKey, request: &SummaryRequest) {
+        if let SummaryRequest::RequestVerdicts {
+            episode, priority, ..
+        } = request
+            && self.context.is_own_site(key.0)
+        {
+            for position in self.replicas.verdicts.find_logged(episode) {
+                let (context, verdict) = (&mut self.context, (position, *priority));
+                (self.attester).request_attestation(context, &self.replicator, verdict, [key.1]);
+            }
         }
     }
 
@@ -488,6 +514,12 @@ impl Mesh {
             }
             SiteMessage::RequestBridge => {
                 (self.tree.bridge).handle_request(&mut self.context, peer.node)
+            }
+            SiteMessage::RequestAttestation(position) => {
+                (self.attester).handle_request(&mut self.context, connection, position)
+            }
+            SiteMessage::Attestation(position, attestation) => {
+                (self.attester).handle_attestation(&mut self.context, position, attestation);
             }
             SiteMessage::RequestSynced => self.context.report_after_sync(connection),
             SiteMessage::Synced(report) => self.retention.handle_synced_report(peer.node, report),
@@ -606,7 +638,7 @@ impl Mesh {
                 self.decider.collect_candidates(context, replicas, ring)
             }
             Some(Delivery::Verdict(verdict)) => {
-                (self.decider).handle_feed_verdict(context, replicas, ring, key, verdict)
+                (self.decider).handle_feed_verdict(context, replicas, ring, key, (verdict, None))
             }
             None => {}
         }

@@ -27,6 +27,7 @@ use crate::control::annotations::reconcile_annotations;
 use crate::control::responses::{Responses, VerdictCopier, reconcile_response_subscriptions};
 use crate::detect::abandoned_searches::AbandonedSearches;
 use crate::detect::alert_evidence::EvidenceRepair;
+use crate::detect::attestation::Attester;
 use crate::detect::decider::{Decider, Tier, get_engine};
 use crate::detect::proof_server::ProofServer;
 use crate::detect::replicas::Replicas;
@@ -106,6 +107,7 @@ pub struct Mesh {
     pub(crate) feed_server: SummaryServer,
     pub(crate) ring: RingOwner,
     pub(crate) notifier: Notifier,
+    attester: Attester,
     pub(crate) preview_sender: PreviewSender,
     pub(crate) preview_relay: PreviewRelay,
     pub(crate) proof_server: ProofServer,
@@ -174,6 +176,7 @@ impl Mesh {
             shore_contact: ShoreContact::default(),
             feed_server: SummaryServer::default(),
             ring: RingOwner::default(),
+            attester: Attester::default(),
             notifier: Notifier::default(),
             preview_sender: PreviewSender::default(),
             preview_relay: PreviewRelay::default(),

@@ -284,6 +284,14 @@ impl Mesh {
                 entry,
                 priority,
             );
+            let partition = episode.key.get_partition();
+            let owners =
+                (self.feed_server.iter_served_feeds(site)).filter_map(|(connection, feed)| {
+                    feed.has_partition(partition).then_some(connection)
+                });
+            let (context, verdict) = (&mut self.context, (position, priority));
+            (self.attester).request_attestation(context, &self.replicator, verdict, owners);
+            self.attester.answer_request(context, position);
         }
         if self.context.identity.role == Role::Console {
             // The alert store syncs an alert before it lists it, and the sites refill the log.

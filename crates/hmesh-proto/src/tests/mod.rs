@@ -55,6 +55,7 @@ mod retention;
 mod revocation;
 mod rule_changes;
 mod scans;
+mod second_verdicts;
 mod sides;
 mod single_source;
 mod sites;

@@ -260,6 +260,16 @@ pub enum SiteMessage {
     Completeness(crate::log::Completeness),
     /// The sender is the root of a tree only because it does not reach an earlier member.
     RequestBridge,
+    /// Asks a holder to attest the verdict at this position, once it has that.
+    RequestAttestation(Position),
+    Attestation(Position, Attestation),
+}
+
+/// A holder's signed statement that its site's logs have a verdict.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub certificate: Certificate,
+    pub signature: Signature,
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.
@@ -542,6 +552,8 @@ pub enum Message {
     ProofProgress,
     /// From a member, or from the server of a site's feed. Releases before 0.3.4 skip it.
     DeciderProgress(Box<super::DeciderProgress>),
+    /// From the server of a site's feed, a verdict that it has decided itself. Releases before 0.3.5 skip it.
+    AttestedVerdict(Priority, ByteBuf, Attestation),
 }
 
 impl Message {
@@ -602,6 +614,7 @@ impl Message {
             Message::Control(ControlMessage::Fragment { id, .. }) => Some(id.get_priority()),
             Message::Control(ControlMessage::PublicationTimes(priority, _))
             | Message::Pieces(priority, _)
+            | Message::AttestedVerdict(priority, ..)
             | Message::Proof { priority, .. }
             | Message::Sync(_, SyncMessage::CaughtUp { priority, .. }) => Some(*priority),
             Message::ProofDelays { .. }

@@ -9,10 +9,12 @@ use hmesh_verdict::{CheckedVerdict, VerdictBody};
 use super::candidate::{Decider, Tier};
 use super::get_engine;
 use crate::context::Context;
+use crate::detect::attestation::is_attestation_valid;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::link::SubscriptionKey;
 use crate::log::Position;
+use crate::wire::Attestation;
 
 /// A sampled verdict whose check reads more facts is left to its candidate's next step.
 const MAX_IMMEDIATE_READS: u64 = 2048;
@@ -136,37 +138,32 @@ impl Decider {
         replicas: &mut Replicas,
         ring: &mut RingOwner,
         (site, connection): SubscriptionKey,
-        bytes: Vec<u8>,
+        (bytes, attestation): (Vec<u8>, Option<&Attestation>),
     ) {
         let server = context
             .links
             .get_peer(connection)
             .map(|peer| peer.node)
             .filter(|node| *node != context.identity.node);
+        let Ok(verdict) = context.check_verdict(&bytes) else {
+            return context.count_drop("verdict_false");
+        };
         // A server could sign a verdict and never log it. That must not cancel an episode of
         // other sites, whose evidence it cannot withhold.
-        let is_uncorroborated = |verdict: &CheckedVerdict| {
-            let is_local = verdict
-                .facts
-                .iter()
-                .all(|proven| proven.origin.site == site);
-            Some(verdict.decider.node) == server && !is_local
-        };
-        let verdict = context.check_verdict(&bytes);
-        if let Some((verdict, summaries)) = verdict.as_ref().ok().zip(ring.get_summaries()) {
-            let needs_facts = !verdict.is_complete && !is_uncorroborated(verdict);
-            summaries.record_verdict((site, &verdict.body.get_episode()), needs_facts);
+        let is_corroborated = Some(verdict.decider.node) != server
+            || (verdict.facts.iter()).all(|proven| proven.origin.site == site)
+            || attestation.is_some_and(|attestation| {
+                is_attestation_valid(context, (site, &verdict.decider), &bytes, attestation)
+            });
+        let episode = verdict.body.get_episode();
+        if let Some(summaries) = ring.get_summaries() {
+            summaries.record_verdict((site, &episode), !verdict.is_complete && is_corroborated);
         }
-        match verdict {
-            Err(_) => context.count_drop("verdict_false"),
-            Ok(verdict) if is_uncorroborated(&verdict) => {}
-            Ok(verdict) => {
-                let is_finished =
-                    self.finish_proven_candidate(context, replicas, ring, Tier::Ring, &verdict);
-                if !is_finished && !verdict.is_complete {
-                    (replicas.verdicts).insert_from_feed(&verdict.body.get_episode(), bytes);
-                }
-            }
+        if is_corroborated
+            && !self.finish_proven_candidate(context, replicas, ring, Tier::Ring, &verdict)
+            && !verdict.is_complete
+        {
+            replicas.verdicts.insert_from_feed(&episode, bytes);
         }
     }
 

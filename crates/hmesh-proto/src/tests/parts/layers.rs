@@ -7,7 +7,7 @@ const MODULE_ORDER: &str = "timing timer address config placement log wire site:
     fleet::directory context routing detect::replicas site::origin site::replication site::tree \
     site::backpressure site::lag site::completeness site::flood_backup control control::annotations control::responses fleet::route_check \
     fleet::uplink fleet::summaries fleet::ring fleet fleet::site_status fleet::preview detect::proof_server detect::alert_evidence \
-    detect::abandoned_searches \
+    detect::abandoned_searches detect::attestation \
     detect::decider detect::reporter site::retention query::lookup query::diagnosis query::health \
     query::announcements query::host_search mesh";
 
