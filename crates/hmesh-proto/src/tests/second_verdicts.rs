@@ -33,6 +33,14 @@ fn a_cross_site_episode_costs_one_verdict_even_if_its_decider_serves_a_standby()
 }
 
 #[test]
+fn only_the_first_owner_requests_proofs() {
+    let mut fleet = Fleet::start(&PORTS);
+    submit_cross_site_episodes(&mut fleet);
+    let counts = NODES.map(|host| fleet.get_mesh(host).context.counters.proof_requests);
+    assert_eq!(counts.sum::<u64>(), 2 * EPISODE_COUNT);
+}
+
+#[test]
 fn a_restarted_owner_does_not_decide_again_what_its_feed_server_has_decided() {
     let mut fleet = Fleet::start(&PORTS);
     submit_cross_site_episodes(&mut fleet);

@@ -17,7 +17,7 @@ use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::ring::{ProofHandle, ProofPurpose, RingOwner};
 use crate::log::{Position, Proof};
-use crate::timing::PROGRESS_TIMEOUT_MS;
+use crate::timing::{PROGRESS_TIMEOUT_MS, RANK_WAIT_MS};
 
 const SAMPLE_NODES: usize = 4;
 
@@ -57,6 +57,8 @@ pub struct Proving {
     pub rank_wait_ms: i64,
     /// The part of that wait which follows the last proof.
     pub turn_delay_ms: i64,
+    /// The part that follows only proofs which took over [`RANK_WAIT_MS`], since all ranks may have awaited one link.
+    slow_turn_delay_ms: i64,
     /// The search for the entries that `witness` counts twice, while it is unfinished.
     pub surplus_search: Option<Box<SurplusSearch>>,
     /// What the holders have reported of the entries that reached them late, or at an unknown time.
@@ -88,12 +90,20 @@ impl Proving {
             copy_check: CopyCheck::default(),
             rank_wait_ms: 0,
             turn_delay_ms: 0,
+            slow_turn_delay_ms: 0,
             surplus_search: None,
             delays_seconds: BTreeMap::new(),
             started_ms: context.clock_ms,
             deadline_ms: context.clock_ms + PROGRESS_TIMEOUT_MS,
             revocations_hash: compute_hash(&context.logs.trust.revocations),
         }
+    }
+
+    /// Moves a wait by rank of `wait_ms` before the requests.
+    pub fn postpone_requests(&mut self, wait_ms: i64) {
+        self.started_ms += wait_ms;
+        self.deadline_ms = self.started_ms;
+        self.slow_turn_delay_ms = wait_ms.min(self.rank_wait_ms / 2);
     }
 
     pub fn is_finished(&self) -> bool {
@@ -125,7 +135,10 @@ impl Proving {
     /// Returns when the candidate must be looked at next.
     pub fn get_due_ms(&self, clock_ms: i64) -> i64 {
         match (self.is_finished(), self.requests.is_empty()) {
-            (true, _) => clock_ms + self.turn_delay_ms,
+            (true, _) => {
+                let is_slow = clock_ms - self.started_ms > RANK_WAIT_MS;
+                clock_ms + self.turn_delay_ms + i64::from(is_slow) * self.slow_turn_delay_ms
+            }
             (false, true) => clock_ms,
             (false, false) => self.deadline_ms,
         }
@@ -301,7 +314,10 @@ impl Decider {
         let is_stale = |(site, handle): (&SiteId, &Option<ProofHandle>)| {
             find_unasked_link(ring, *site, handle.as_ref()).is_some()
         };
-        for key in self.find_proving(|proving| proving.requests.iter().any(is_stale)) {
+        let clock_ms = context.clock_ms;
+        for key in self.find_proving(|proving| {
+            proving.started_ms <= clock_ms && proving.requests.iter().any(is_stale)
+        }) {
             self.update_proving(key, context.clock_ms, |proving| {
                 request_proofs(context, replicas, ring, Tier::Ring, proving)
             });

@@ -361,10 +361,20 @@ impl Decider {
         let remaining_ms = (wait_ms - candidate.served_wait_ms).max(0);
         let mut proving = Box::new(Proving::new(rule, witness, timing, parts.context));
         (proving.has_avoided_gaps, proving.rank_wait_ms) = (has_avoided_gaps, wait_ms);
+        // Proofs from the shore take one round trip, so fetching them in turn delays no failover.
+        let directory = &parts.context.directory;
+        let may_postpone = remaining_ms > 0
+            && (candidate.attempts.as_ref()).is_none_or(|attempts| attempts.attempted_ms == 0)
+            && !(proving.witness.facts.iter())
+                .any(|fact| directory.is_vessel(SiteId(fact.source.site)));
         match tier {
             // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
             Tier::Site => schedule_state(State::Proving(proving), clock_ms + remaining_ms),
-            // Ring owners all fetch their proofs at once, and wait by rank afterwards.
+            Tier::Ring if may_postpone => {
+                proving.postpone_requests(remaining_ms);
+                schedule_state(State::Proving(proving), clock_ms + remaining_ms)
+            }
+            // All ranks may get a vessel's deferred heads at the same time, so they wait by rank afterwards.
             Tier::Ring => {
                 proving.turn_delay_ms = remaining_ms;
                 if let Some(attempts) = &mut candidate.attempts {
