@@ -40,6 +40,13 @@ struct ScoreSweep {
     is_episode: bool,
 }
 
+impl Score {
+    /// Whether this shows an episode with at least `claimed_score`.
+    pub fn confirms_score(&self, claimed_score: f64) -> bool {
+        self.is_episode && self.score >= claimed_score
+    }
+}
+
 impl ScoreQuery {
     /// Creates a query that has read nothing.
     pub fn new(key: Key, at_ms: i64) -> Self {

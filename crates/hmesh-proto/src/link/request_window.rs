@@ -74,6 +74,10 @@ impl<K: Copy + Ord> RequestWindow<K> {
         Some(())
     }
 
+    pub fn get_flow_key(&self, id: u64) -> Option<K> {
+        self.flow_keys.get(&id).copied()
+    }
+
     fn find_flow(&self, id: u64) -> Option<&Flow> {
         self.flows.get(self.flow_keys.get(&id)?)
     }

@@ -273,6 +273,14 @@ impl Fleet {
             .unwrap()
     }
 
+    /// Returns a key of `rule` among whose ring owners `host` has `rank`.
+    fn find_key_with_ring_rank(&mut self, host: HostIndex, rank: usize, rule: &str) -> Key {
+        (0..1000)
+            .map(|index| build_key(rule, &format!("user-{index}")))
+            .find(|key| self.get_mesh(host).ring.get_ring_rank(key) == Some(rank))
+            .unwrap()
+    }
+
     /// Returns a proof of the first two entries of the evidence logs that `origins` write.
     fn prove_own_evidence(&mut self, origins: &[HostIndex]) -> Proof {
         let mut proof = Proof::default();

@@ -52,7 +52,8 @@ impl Fleet {
 
 #[test]
 fn a_watch_starts_before_the_threshold_extends_to_each_site_and_ends_with_the_verdict() {
-    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    let mut fleet = start_fleet();
+    let key = fleet.find_key_with_ring_rank(OWNER, 0, SMALL_RULE);
     fleet.submit_events(1, &key, 0..1);
     fleet.run_for(TIMELY_MS);
     assert_eq!(fleet.count_started_watches(), 0);
@@ -72,7 +73,8 @@ fn a_watch_starts_before_the_threshold_extends_to_each_site_and_ends_with_the_ve
 #[test]
 fn a_new_link_replaces_the_records_of_its_site_and_repeats_its_watches() {
     let mut fleet = start_fleet();
-    let [watched, single] = ["watched", "single"].map(|user| build_key(SMALL_RULE, user));
+    let watched = fleet.find_key_with_ring_rank(OWNER, 0, SMALL_RULE);
+    let single = build_key(SMALL_RULE, "single");
     fleet.submit_events(1, &watched, 0..2);
     fleet.submit_events(1, &single, 0..1);
     fleet.run_for(TIMELY_MS);
@@ -171,7 +173,8 @@ fn a_new_owner_asks_for_an_old_verdict_instead_of_its_facts() {
 
 #[test]
 fn a_false_claim_of_a_verdict_only_postpones_the_watch() {
-    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    let mut fleet = start_fleet();
+    let key = fleet.find_key_with_ring_rank(OWNER, 0, SMALL_RULE);
     let prefix = *get_episode(&key).get_id().first_chunk().unwrap();
     fleet.add_filter(1, move |_, payload| {
         if let Payload::Message(Message::SummaryReply(_, _, reply @ SummaryReply::Complete(_))) =

@@ -67,7 +67,7 @@ fn count_received_facts(fleet: &mut Fleet) -> u64 {
 #[test]
 fn a_heal_repeats_the_watches_one_window_at_a_time() {
     let (mut fleet, keys) = (start_fleet(), build_keys(1500, 1000));
-    submit_to_keys(&mut fleet, HOLDER, &keys, 0..2);
+    submit_to_keys(&mut fleet, HOLDER, &keys, 0..3);
     fleet.run_for(10_000);
     fleet.network.isolated.insert(OWNER);
     fleet.run_for(5000);
@@ -82,7 +82,7 @@ fn a_heal_repeats_the_watches_one_window_at_a_time() {
         total_count += count.take();
         total_count >= keys.len()
     });
-    submit_to_keys(&mut fleet, 2, &keys[1400..], 2..3);
+    submit_to_keys(&mut fleet, 2, &keys[1400..], 3..4);
     (keys[1400..].iter()).for_each(|key| fleet.expect_alert(key, TIMELY_MS));
 }
 
@@ -113,13 +113,13 @@ fn a_claimed_verdict_is_awaited_while_its_feed_delivers_other_messages() {
     });
     inject_claim(&mut fleet, &key);
     fleet.run_for(1000);
-    fleet.submit_events(HOLDER, &key, 0..2);
+    fleet.submit_events(HOLDER, &key, 0..3);
     for second in 0..35 {
         inject_reply(&mut fleet, SummaryReply::Degraded(false));
         fleet.run_for(1000);
         assert!(second > 28 || count_received_facts(&mut fleet) == 0);
     }
-    assert_eq!(count_received_facts(&mut fleet), 2);
+    assert_eq!(count_received_facts(&mut fleet), 3);
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn a_verdict_that_is_claimed_after_its_watch_has_started_is_requested() {
     let count = count_requests(&mut fleet, |request| {
         matches!(request, SummaryRequest::RequestVerdicts { .. })
     });
-    fleet.submit_events(HOLDER, &key, 0..2);
+    fleet.submit_events(HOLDER, &key, 0..3);
     fleet.run_for(TIMELY_MS);
     for _ in 0..2 {
         inject_claim(&mut fleet, &key);
@@ -152,6 +152,81 @@ fn episodes_that_await_an_audit_leave_room_for_the_watch_of_an_attack() {
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_events(2, &key, 2..3);
     fleet.expect_alert(&key, TIMELY_MS);
+}
+
+fn count_started_watches(fleet: &mut Fleet) -> u64 {
+    (0..fleet.console)
+        .map(|host| fleet.get_mesh(host).context.counters.watches)
+        .sum()
+}
+
+#[test]
+fn only_the_first_owner_watches_a_key_that_is_one_event_short() {
+    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    fleet.submit_events(HOLDER, &key, 0..2);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(count_started_watches(&mut fleet), 1);
+}
+
+#[test]
+fn a_new_owner_checks_a_sampled_verdict_without_the_later_facts_of_its_key() {
+    for rank in 0..3 {
+        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1), ("vessel", 2)]);
+        let key = fleet.find_key_with_ring_rank(OWNER, rank, LARGE_RULE);
+        fleet.submit_events(3, &key, 0..240);
+        fleet.submit_events(4, &key, 240..480);
+        fleet.expect_alert(&key, REPAIR_MS);
+        fleet.log_unthinned_events(HOLDER, (&key, None), 480..5000);
+        fleet.run_for(REPAIR_MS);
+        fleet.restart_host(OWNER);
+        fleet.run_for(2 * REPAIR_MS);
+        let fact_count = count_received_facts(&mut fleet);
+        assert!(
+            [480..500, 480..500, 0..1][rank].contains(&fact_count),
+            "rank {rank}: {fact_count}"
+        );
+        let owner = fleet.get_mesh(OWNER).ring.get_summaries().unwrap();
+        assert_eq!(owner.get_watches().count_watches(), 0);
+        assert_eq!(fleet.get_mesh(OWNER).context.counters.verdicts, 0);
+    }
+}
+
+#[test]
+fn a_false_sample_cancels_nothing_although_the_last_owner_leaves_its_check_to_the_others() {
+    for (rank, survives_alone) in [(0, false), (1, false), (2, true)] {
+        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1), ("vessel", 2)]);
+        let key = fleet.find_key_with_ring_rank(OWNER, rank, LARGE_RULE);
+        fleet.submit_events(OWNER, &key, 0..2);
+        fleet.submit_events(3, &key, 2..4);
+        fleet.run_for(TIMELY_MS);
+        // The true episode begins 2 ms after the time that this verdict names.
+        let verdict = build_verdict(&key, fleet.prove_own_evidence(&[OWNER, 3]))
+            .sign(&fleet.get_credentials(4));
+        fleet.apply_input(4, |mesh, _| {
+            (mesh.context).append_entries(mesh.context.identity.site, Stream::Verdict, [verdict]);
+            mesh.route_signals();
+        });
+        fleet.run_for(TIMELY_MS);
+        [HOLDER, 2]
+            .into_iter()
+            .for_each(|host| fleet.suppress_own_verdicts(host));
+        fleet.submit_events(OWNER, &key, 6..482);
+        if survives_alone {
+            fleet.run_for(TIMELY_MS);
+            assert_eq!(fleet.get_mesh(OWNER).context.counters.watches, 0);
+            [HOLDER, 2]
+                .into_iter()
+                .for_each(|host| fleet.stop_host(host));
+        }
+        let timeout_ms = if survives_alone {
+            2 * REPAIR_MS
+        } else {
+            TIMELY_MS
+        };
+        fleet.run_until(timeout_ms, |fleet| {
+            fleet.get_mesh(OWNER).context.counters.verdicts == 1
+        });
+    }
 }
 
 const NESTED_RULES: &str = "

@@ -67,6 +67,19 @@ pub enum SummaryRequest {
     },
 }
 
+impl SummaryRequest {
+    /// Returns the request for the next page of `selector`, and sets `is_sent`.
+    pub fn request_page(id: u64, selector: &KeySelector, is_sent: &mut bool) -> Self {
+        match std::mem::replace(is_sent, true) {
+            true => Self::RequestPage { id },
+            false => Self::Watch {
+                id,
+                selector: selector.clone(),
+            },
+        }
+    }
+}
+
 /// What follows a page of a watch's stored facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PageEnd {

@@ -26,6 +26,18 @@ pub(super) fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict)
         && context.is_rule_known(&verdict.rule_digest)
 }
 
+/// Whether `verdict` proves only a sample, and would end its episode if this node's evidence confirmed it.
+fn is_usable_sample(context: &Context, verdict: &CheckedVerdict) -> bool {
+    !verdict.is_complete
+        && is_verdict_acceptable(context, verdict)
+        && !context.logs.trust.is_revoked(&verdict.decider)
+        && has_present_rule(context, &verdict.body)
+}
+
+fn has_present_rule(context: &Context, body: &VerdictBody) -> bool {
+    (context.rules.get_rule(body.key.rule)).is_some_and(|rule| *rule == body.rule)
+}
+
 /// Returns the engine whose evidence can confirm the sampled verdict `body`.
 fn find_checking_engine<'a>(
     context: &Context,
@@ -34,12 +46,7 @@ fn find_checking_engine<'a>(
     tier: Tier,
     body: &VerdictBody,
 ) -> Option<&'a mut Engine> {
-    (context.rules.get_rule(body.key.rule)).filter(|rule| **rule == body.rule)?;
-    get_engine(context, replicas, ring, tier)
-}
-
-fn is_confirmed_by(body: &VerdictBody, score: &Score) -> bool {
-    score.is_episode && score.score >= body.score
+    get_engine(context, replicas, ring, tier).filter(|_| has_present_rule(context, body))
 }
 
 /// This node's scores at the times of an episode's sampled verdicts, during one [`poll_decided`].
@@ -106,7 +113,7 @@ pub(super) fn poll_decided(
                     let Some(score) = check.continue_score(engine, &body.key, times_ms) else {
                         return Poll::Pending;
                     };
-                    if is_confirmed_by(body, score) {
+                    if score.confirms_score(body.score) {
                         return Poll::Ready(true);
                     }
                 }
@@ -157,7 +164,10 @@ impl Decider {
             });
         let episode = verdict.body.get_episode();
         if let Some(summaries) = ring.get_summaries() {
-            summaries.record_verdict((site, &episode), !verdict.is_complete && is_corroborated);
+            summaries.record_verdict(&episode, is_corroborated, context.clock_ms);
+            if is_corroborated && is_usable_sample(context, &verdict) {
+                summaries.record_sample(context, site, &verdict.body);
+            }
         }
         if is_corroborated
             && !self.finish_proven_candidate(context, replicas, ring, Tier::Ring, &verdict)
@@ -188,7 +198,7 @@ impl Decider {
         let is_proven = is_verdict_acceptable(context, verdict)
             && !context.logs.trust.is_revoked(&verdict.decider)
             && (verdict.is_complete
-                || check_sample().is_some_and(|score| is_confirmed_by(body, &score)));
+                || check_sample().is_some_and(|score| score.confirms_score(body.score)));
         if is_proven {
             self.finish_candidate(context, replicas, ring, tier, &key.1);
         }

@@ -56,10 +56,12 @@ fn is_watched(ring: &RingOwner, episode: &Episode) -> bool {
 fn must_load_watch(parts: &Parts<'_>, episode: &Episode, rule: &Rule, witness: &Witness) -> bool {
     let verdicts = &parts.replicas.verdicts;
     let owner = parts.ring.get_owner();
+    let watch = owner.and_then(|owner| owner.summaries.get_started_watch(episode));
+    let may_confirm = watch.is_none_or(|watch| !watch.has_unconfirmed_sample);
     (owner.and_then(|owner| owner.summaries.find_loading_end_ms(episode))).is_some_and(|end_ms| {
         rule.definition().changed_ms > Some(witness.time_ms)
-            || !verdicts.find_logged(episode).is_empty()
-            || !verdicts.find_from_feeds(episode).is_empty()
+            || may_confirm && !verdicts.find_logged(episode).is_empty()
+            || may_confirm && !verdicts.find_from_feeds(episode).is_empty()
             || (rule.find_host_pair_start_ms(&episode.key, witness.time_ms, &witness.facts))
                 .is_some_and(|start_ms| start_ms < end_ms)
     })

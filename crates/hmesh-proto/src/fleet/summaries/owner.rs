@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use hmesh_api::ConnectionId;
 use hmesh_correlate::{
-    CandidateBasis, CounterId, Engine, Episode, EvidenceIndex, Fact, FeedId, FleetTable, RuleSet,
-    SummaryCandidate, SummaryPlan,
+    CandidateBasis, CounterId, Engine, Episode, EvidenceIndex, Fact, FeedId, FleetTable, Key,
+    RuleSet, SummaryCandidate, SummaryPlan,
 };
 use hmesh_identity::SiteId;
+use hmesh_verdict::{MAX_PROVEN_FACTS, VerdictBody};
 
 use super::watch_queues::{QueueKey, WatchClass, WatchKind};
 use super::watches::{Watch, WatchCandidate, Watches};
@@ -31,6 +32,8 @@ use crate::wire::{
 
 /// A key is watched early for the events of this recent past, and of the future.
 const EARLY_AGE_MS: i64 = 60_000;
+/// The ranks that check a sampled verdict. One of them has not signed it, and so finds a false one.
+const CHECKING_OWNER_COUNT: usize = 2;
 /// A few milliseconds.
 const ENTITIES_PER_SLICE: usize = 1024;
 /// A new owner has a feed of every reachable site within this time.
@@ -229,6 +232,13 @@ impl SummaryOwner {
             (self.watches).promote_watches(context.clock_ms, |episode| {
                 self.ranks.get(&episode.key.get_partition()) == Some(&0)
             });
+            let must_check = |key: &Key| {
+                (self.ranks.get(&key.get_partition()))
+                    .is_some_and(|rank| *rank < CHECKING_OWNER_COUNT)
+            };
+            for episode in self.watches.take_delegated_episodes(must_check) {
+                self.table.defer_episode(&episode);
+            }
             if !(self.ranks.keys()).all(|partition| former.contains_key(partition)) {
                 self.acquired_ms = context.clock_ms;
                 (self.feeds.values_mut())
@@ -387,6 +397,7 @@ impl SummaryOwner {
                     .record_new_fact(&fact.contribution.key, context.clock_ms)
             });
         };
+        (self.watches).handle_check_page(&mut self.engine, (site, id), (end, context.clock_ms));
         let oldest_ms = facts.iter().map(|fact| fact.contribution.time_ms).min();
         let episodes = (self.watches).handle_page((site, id), (end, oldest_ms), context.clock_ms);
         // The engine may have had these facts before the watch, and even an empty page can close a gap.
@@ -506,10 +517,18 @@ impl SummaryOwner {
             priority: class.get_priority(),
         };
         let rank = *self.ranks.get(&episode.key.get_partition())?;
-        let kind = match basis {
-            CandidateBasis::Default => WatchKind::Speculative,
-            _ => WatchKind::Regular,
-        };
+        // A standby's wait starts when the condition may hold, so a timely verdict saves its watch.
+        let is_early_standby = basis == CandidateBasis::NextEvent && rank > 0;
+        let kind =
+            if basis == CandidateBasis::Default || is_early_standby && !default_feeds.is_empty() {
+                WatchKind::Speculative
+            } else if is_early_standby && self.watches.get_watch(&episode).is_none() {
+                return None;
+            } else if self.watches.is_claimed(&episode) {
+                WatchKind::Claimed
+            } else {
+                WatchKind::Regular
+            };
         let queue = QueueKey {
             class,
             kind,
@@ -580,8 +599,31 @@ impl SummaryOwner {
     }
 
     /// See [`Watches::record_verdict`].
-    pub fn record_verdict(&mut self, verdict: (SiteId, &Episode), needs_facts: bool) {
-        self.watches.record_verdict(verdict, needs_facts);
+    pub fn record_verdict(&mut self, episode: &Episode, is_corroborated: bool, clock_ms: i64) {
+        self.watches
+            .record_verdict(episode, is_corroborated, clock_ms);
+    }
+
+    /// Notes a sampled verdict from `site`, which ends its episode if the facts confirm it.
+    pub fn record_sample(&mut self, context: &mut Context, site: SiteId, body: &VerdictBody) {
+        let Some(rank) = self.ranks.get(&body.key.get_partition()) else {
+            return;
+        };
+        // A larger witness is unproven even if its decider is honest.
+        if *rank >= CHECKING_OWNER_COUNT && body.fact_count <= MAX_PROVEN_FACTS as u64 {
+            self.watches.delegate_episode(site, body.get_episode());
+        } else {
+            let can_check = !body.sites.is_empty()
+                && (context.clock_ms < self.acquired_ms + DIAL_TIME_MS
+                    || body.sites.iter().all(|site| self.is_connected(site)));
+            self.watches
+                .record_sample((site, body), can_check, context.clock_ms);
+        }
+        self.send_requests(context);
+    }
+
+    fn is_connected(&self, site: &SiteId) -> bool {
+        (self.feeds.get(site)).is_some_and(|feed| feed.connection.is_some())
     }
 
     /// See [`Watches::held_verdicts`].
@@ -627,11 +669,9 @@ impl SummaryOwner {
 
     /// Returns the time below which a connected site has yet to send the stored facts of `episode`.
     pub fn find_loading_end_ms(&self, episode: &Episode) -> Option<i64> {
-        let is_connected =
-            |site: &SiteId| (self.feeds.get(site)).is_some_and(|feed| feed.connection.is_some());
         (self.get_started_watch(episode)?.sites.iter())
             .filter(|(_, progress)| matches!(progress.end, None | Some(PageEnd::Unfinished)))
-            .filter(|(site, _)| is_connected(site))
+            .filter(|(site, _)| self.is_connected(site))
             .map(|(_, progress)| {
                 progress
                     .oldest_ms

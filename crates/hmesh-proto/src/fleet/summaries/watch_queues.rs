@@ -10,6 +10,8 @@ use crate::wire::Priority;
 /// The watches of one queue that await an answer. Further ones wait, so that a handoff or a storm
 /// requests verdicts and facts only as fast as they arrive.
 pub const MAX_UNANSWERED_WATCHES: usize = 256;
+/// The limit of the other kinds, which are rarely awaited. A handoff then takes a fraction of each holder's thread.
+const MAX_UNANSWERED_UNLIKELY_WATCHES: usize = 64;
 /// At the limit of started watches, another waits this long for room. It then starts anyway, because the
 /// others may wait for a site that is cut off.
 const ROOM_TIMEOUT_MS: i64 = 60_000;
@@ -41,6 +43,8 @@ impl WatchClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WatchKind {
     Regular,
+    /// A site claims to have its verdict.
+    Claimed,
     /// Only a preview's default makes it a candidate. It asks only that vessel, until a fact arrives.
     Speculative,
 }
@@ -59,7 +63,7 @@ pub enum Stage {
     Scheduled,
     /// The first owner is working through this queue.
     Held(QueueId),
-    /// Claimed verdicts have been requested.
+    /// Claimed verdicts have been requested, or the facts that confirm a sampled one.
     AwaitingVerdicts,
     AwaitingFirstPage,
     Running,
@@ -90,9 +94,13 @@ struct Queue {
 
 impl Queue {
     /// Returns the next deadline, and its watch. A scheduled one waits `delay_ms` longer.
-    fn find_next(&self, delay_ms: i64) -> Option<(i64, u64)> {
+    fn find_next(&self, kind: WatchKind, delay_ms: i64) -> Option<(i64, u64)> {
+        let max_count = match kind {
+            WatchKind::Regular => MAX_UNANSWERED_WATCHES,
+            WatchKind::Claimed | WatchKind::Speculative => MAX_UNANSWERED_UNLIKELY_WATCHES,
+        };
         let scheduled = (self.scheduled.first())
-            .filter(|_| self.unanswered.len() < MAX_UNANSWERED_WATCHES)
+            .filter(|_| self.unanswered.len() < max_count)
             .map(|(due_ms, id)| (due_ms.saturating_add(delay_ms), *id));
         let unanswered = self.unanswered.first().copied();
         unanswered.into_iter().chain(scheduled).min()
@@ -151,9 +159,9 @@ impl Queues {
     /// Iterates over the next deadline of each queue, with a limit of `max_weight` for the started watches.
     pub fn iter_deadlines(&self, max_weight: usize) -> impl Iterator<Item = (i64, u64)> {
         let is_full = self.get_started_weight() >= max_weight;
-        self.queues.values().filter_map(move |queue| {
+        self.queues.iter().filter_map(move |(key, queue)| {
             let must_wait = is_full && queue.weights[1] > max_weight / RESERVED_SHARE_DIVISOR;
-            queue.find_next(i64::from(must_wait) * ROOM_TIMEOUT_MS)
+            queue.find_next(key.kind, i64::from(must_wait) * ROOM_TIMEOUT_MS)
         })
     }
 
@@ -210,6 +218,10 @@ impl Queues {
         self.remove_entry(entry);
         update(entry);
         self.insert_entry(entry);
+    }
+
+    pub fn set_kind(&mut self, entry: &mut QueueEntry, kind: WatchKind) {
+        self.update_entry(entry, |entry| entry.key.kind = kind);
     }
 
     pub fn set_stage(&mut self, entry: &mut QueueEntry, stage: Stage, deadline_ms: i64) {

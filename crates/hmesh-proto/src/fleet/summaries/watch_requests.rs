@@ -82,9 +82,10 @@ impl WatchRequests {
         (requests.verdicts).insert(id, (episode, flow.0.get_priority()));
     }
 
-    /// Frees the slot of the watch `id`, which has got a page or has ended.
-    pub fn remove_page_request(&mut self, site: SiteId, id: u64) {
+    /// Frees the slot of the watch `id`, which needs no further page, and queues `notification`.
+    pub fn end_pages(&mut self, (site, id): (SiteId, u64), notification: Option<SummaryRequest>) {
         self.open_site(site).window.remove_request(id);
+        (self.notifications).extend(notification.map(|message| (site, message)));
     }
 
     /// Frees the slot of the answered request `id`, and returns its episode.
@@ -106,10 +107,10 @@ impl WatchRequests {
         }
     }
 
-    /// Returns when `site` last delivered anything on the channel on which it owes the verdicts `id`.
+    /// Returns when `site` last delivered anything on the channel on which it owes the answer to `id`.
     pub fn find_progress_ms(&self, site: SiteId, id: u64) -> Option<i64> {
         let requests = self.sites.get(&site)?;
-        requests.received_ms[requests.verdicts.get(&id)?.1 as usize]
+        requests.received_ms[requests.window.get_flow_key(id)?.0.get_priority() as usize]
     }
 
     /// Returns the messages that may be sent. `build_page_request` returns the next one of a watch.

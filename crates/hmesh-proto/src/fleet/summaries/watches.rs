@@ -11,17 +11,20 @@ use std::borrow::Cow;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{Episode, Key, Rule, RuleId, RuleSet};
+use hmesh_correlate::{Engine, Episode, Key, Rule, RuleId, RuleSet};
 use hmesh_identity::SiteId;
+use hmesh_verdict::VerdictBody;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::sample_check::SampleCheck;
 use super::watch_queues::{
     MAX_UNANSWERED_WATCHES, QueueEntry, QueueKey, Queues, Stage, WatchClass, WatchKind,
 };
 use super::watch_requests::{FlowKey, WatchRequests};
 use crate::context::{Context, QueueId};
 use crate::routing::find_first_owner_queue;
+use crate::timing::RANK_WAIT_MS;
 use crate::wire::{EpisodePrefix, KeySelector, PageEnd, SummaryRequest};
 
 /// The time for claimed verdicts or a first page to arrive, by [`crate::wire::Priority`]. The backlog channel also
@@ -65,10 +68,12 @@ pub struct SiteProgress {
     is_served: bool,
 }
 
-/// The requests for verdicts that a watch awaits.
+/// The requests for verdicts, and those of a sample check, that a watch awaits before it starts.
 struct VerdictRound {
     requests: Vec<(SiteId, u64)>,
     started_ms: i64,
+    /// Until when the attestation of a verdict is awaited.
+    earliest_end_ms: Option<i64>,
     /// The number of the watch's windows at that time.
     window_count: usize,
 }
@@ -88,6 +93,9 @@ pub struct Watch {
     /// When it last had a page.
     page_ms: i64,
     verdict_round: Option<Box<VerdictRound>>,
+    sample_check: Option<Box<SampleCheck>>,
+    /// Whether the facts of a sampled verdict's witness are unreachable, or do not confirm it.
+    pub has_unconfirmed_sample: bool,
 }
 
 impl Watch {
@@ -151,7 +159,11 @@ pub struct Watches {
     /// The results of [`count_shared_windows`] above 1.
     shared_window_counts: BTreeMap<RuleId, i64>,
     queues: Queues,
+    /// The episode of each [`SampleCheck`], by its id.
+    sample_checks: BTreeMap<u64, Episode>,
     decided: BTreeSet<Episode>,
+    /// The episodes whose sampled verdicts other owners check, each with the site that has sent it.
+    delegated: BTreeMap<Episode, SiteId>,
     /// The sites that claim to have a verdict of an episode.
     claims: FxHashMap<EpisodePrefix, SmallVec<[SiteId; 3]>>,
     last_id: u64,
@@ -264,7 +276,7 @@ impl Watches {
     }
 
     pub fn has_id(&self, id: u64) -> bool {
-        self.episodes.contains_key(&id)
+        self.episodes.contains_key(&id) || self.sample_checks.contains_key(&id)
     }
 
     /// Whether a watch has yet to start, or to get a page.
@@ -278,8 +290,13 @@ impl Watches {
         self.watches.len()
     }
 
+    /// Whether `episode` has a verdict that this owner has checked, or leaves to others to check.
     pub fn is_decided(&self, episode: &Episode) -> bool {
-        self.decided.contains(episode)
+        self.decided.contains(episode) || self.delegated.contains_key(episode)
+    }
+
+    pub fn is_claimed(&self, episode: &Episode) -> bool {
+        !self.claims.is_empty() && self.claims.contains_key(&get_prefix(episode))
     }
 
     /// Records that `site` claims verdicts, and requests those of the episodes whose watch has started.
@@ -293,17 +310,18 @@ impl Watches {
                 continue;
             }
             sites.push(site);
-            if let Some(&(id, window)) = self.prefixes.get(&prefix)
-                && let Some(first) = self.episodes.get(&id)
-                && self.watches[first].is_started()
-            {
-                let flow = self.watches[first].get_flow();
-                let episode = Episode {
-                    window,
-                    ..first.clone()
-                };
+            let Some((&(_, window), first)) = (self.prefixes.get(&prefix))
+                .and_then(|entry| Some((entry, self.episodes.get(&entry.0)?.clone())))
+            else {
+                continue;
+            };
+            let watch = &self.watches[&first];
+            if watch.is_started() {
                 self.last_id += 1;
-                (self.requests).request_verdicts(site, flow, self.last_id, episode);
+                let episode = Episode { window, ..first };
+                (self.requests).request_verdicts(site, watch.get_flow(), self.last_id, episode);
+            } else {
+                self.mark_claimed(&first);
             }
         }
     }
@@ -335,6 +353,8 @@ impl Watches {
                     changed_ms: clock_ms,
                     page_ms: clock_ms,
                     verdict_round: None,
+                    sample_check: None,
+                    has_unconfirmed_sample: false,
                 }
             });
         let id = watch.entry.id;
@@ -364,6 +384,9 @@ impl Watches {
         let Err(index) = watch.windows.binary_search(&episode.window) else {
             return;
         };
+        if queue.kind == WatchKind::Regular {
+            self.queues.set_kind(&mut watch.entry, queue.kind);
+        }
         let prefix = get_prefix(&episode);
         watch.windows.insert(index, episode.window);
         self.prefixes.insert(prefix, (id, episode.window));
@@ -399,9 +422,7 @@ impl Watches {
     fn end_speculation(&mut self, first: &Episode, clock_ms: i64) {
         let watch = get_watch_mut(&mut self.watches, first);
         if watch.is_speculative() {
-            (self.queues).update_entry(&mut watch.entry, |entry| {
-                entry.key.kind = WatchKind::Regular
-            });
+            self.queues.set_kind(&mut watch.entry, WatchKind::Regular);
             if watch.is_started() {
                 self.joined_episodes.extend(watch.iter_episodes(first));
             }
@@ -421,12 +442,151 @@ impl Watches {
         }
     }
 
-    /// Notes that `site` has sent a verdict of `episode`. If that `needs_facts` to be checked, a watch that has
-    /// yet to start asks for it again, because only the latest of such verdicts are kept.
-    pub fn record_verdict(&mut self, (site, episode): (SiteId, &Episode), needs_facts: bool) {
+    /// Notes the verdict `body` from `site`, which proves only a sample. Unless its watch has started, that checks
+    /// it first if `can_check`. Otherwise a later watch asks for it again, because only the latest samples are kept.
+    pub fn record_sample(
+        &mut self,
+        (site, body): (SiteId, &VerdictBody),
+        can_check: bool,
+        clock_ms: i64,
+    ) {
+        let episode = body.get_episode();
+        if self.is_decided(&episode) || self.get_watch(&episode).is_some_and(Watch::is_started) {
+            return;
+        }
+        // The witnesses of a shared watch overlap, so it loads their facts once.
+        let watch = (self.watches.get_mut(&episode))
+            .filter(|_| !self.shared_window_counts.contains_key(&episode.key.rule));
+        let Some(watch) = watch else {
+            if self.get_watch(&episode).is_none_or(Watch::is_waiting) {
+                self.add_claims(site, vec![get_prefix(&episode)]);
+            }
+            return;
+        };
+        if watch.sample_check.is_some() {
+            return;
+        }
+        watch.has_unconfirmed_sample = !can_check;
+        if can_check {
+            self.last_id += 1;
+            let check = SampleCheck::new(self.last_id, watch.selector.clone(), body);
+            self.sample_checks.insert(check.id, episode.clone());
+            watch.sample_check = Some(Box::new(check));
+            match watch.is_waiting() {
+                true => self.mark_claimed(&episode),
+                false => self.start_sample_check(&episode, clock_ms),
+            }
+        }
+    }
+
+    /// Moves the watch of `first` behind those without a claim, unless it has other episodes.
+    fn mark_claimed(&mut self, first: &Episode) {
+        let watch = get_watch_mut(&mut self.watches, first);
+        if watch.is_waiting() && watch.windows.len() == 1 && !watch.is_speculative() {
+            self.queues.set_kind(&mut watch.entry, WatchKind::Claimed);
+        }
+    }
+
+    /// Adds the requests of the sample check of `episode` to the round of its watch.
+    fn start_sample_check(&mut self, episode: &Episode, clock_ms: i64) {
+        let watch = get_watch_mut(&mut self.watches, episode);
+        let flow = watch.get_flow();
+        if let Some((check, round)) = watch
+            .sample_check
+            .as_ref()
+            .zip(watch.verdict_round.as_mut())
+        {
+            self.started_count += 1;
+            for site in check.list_pending_sites() {
+                self.requests.request_page(site, flow, check.id);
+                round.requests.push((site, check.id));
+            }
+            let deadline_ms = clock_ms + ANSWER_TIMEOUTS_MS[watch.selector.priority as usize];
+            (self.queues).set_stage(&mut watch.entry, Stage::AwaitingVerdicts, deadline_ms);
+        }
+    }
+
+    /// Records a page of the sample check `id`. After the last, ends the episode if `engine` confirms the sample.
+    pub fn handle_check_page(
+        &mut self,
+        engine: &mut Engine,
+        (site, id): (SiteId, u64),
+        (end, clock_ms): (PageEnd, i64),
+    ) -> Option<()> {
+        let episode = self.sample_checks.get(&id)?.clone();
+        let watch = get_watch_mut(&mut self.watches, &episode);
+        let flow = watch.get_flow();
+        let check = (watch.sample_check.as_mut())
+            .filter(|check| check.is_pending(site) && watch.verdict_round.is_some())?;
+        if end == PageEnd::Unfinished {
+            self.requests.request_page(site, flow, id);
+            return Some(());
+        }
+        self.requests.end_pages(
+            (site, id),
+            check
+                .remove_site(site)
+                .then_some(SummaryRequest::Unwatch { id }),
+        );
+        match check
+            .is_loaded()
+            .then(|| check.confirm_score(engine))
+            .flatten()
+        {
+            Some(true) => {
+                engine.mark_decided(&episode);
+                self.mark_decided(&episode);
+                Some(())
+            }
+            result => {
+                watch.has_unconfirmed_sample = result.is_some();
+                self.finish_round_request(&episode, (site, id), clock_ms)
+            }
+        }
+    }
+
+    fn end_sample_check(&mut self, first: &Episode) -> Option<()> {
+        let mut check = self.watches.get_mut(first)?.sample_check.take()?;
+        let id = check.id;
+        self.sample_checks.remove(&id);
+        for site in check.list_pending_sites() {
+            self.requests.end_pages(
+                (site, id),
+                check
+                    .remove_site(site)
+                    .then_some(SummaryRequest::Unwatch { id }),
+            );
+        }
+        Some(())
+    }
+
+    /// Leaves the check of a sampled verdict from `site` to the owners of a higher rank.
+    pub fn delegate_episode(&mut self, site: SiteId, episode: Episode) {
+        if !self.is_decided(&episode) {
+            self.remove_episode(&episode);
+            self.delegated.insert(episode, site);
+        }
+    }
+
+    /// Returns the delegated episodes that `must_check` selects, which are only claimed from now on.
+    pub fn take_delegated_episodes(&mut self, must_check: impl Fn(&Key) -> bool) -> Vec<Episode> {
+        let taken = (self.delegated).extract_if(.., |episode, _| must_check(&episode.key));
+        let taken = Vec::from_iter(taken);
+        let claim_episode = |(episode, site)| {
+            self.add_claims(site, vec![get_prefix(&episode)]);
+            episode
+        };
+        taken.into_iter().map(claim_episode).collect()
+    }
+
+    /// Notes that a feed has sent a verdict of `episode`. Unless it `is_corroborated`, its attestation may follow.
+    pub fn record_verdict(&mut self, episode: &Episode, is_corroborated: bool, clock_ms: i64) {
         self.record_held_verdict(episode);
-        if needs_facts && self.get_watch(episode).is_some_and(Watch::is_waiting) {
-            self.add_claims(site, vec![get_prefix(episode)]);
+        if !is_corroborated
+            && let Some(watch) = self.watches.get_mut(&self.get_first_episode(episode))
+            && let Some(round) = &mut watch.verdict_round
+        {
+            round.earliest_end_ms.get_or_insert(clock_ms + RANK_WAIT_MS);
         }
     }
 
@@ -532,7 +692,8 @@ impl Watches {
             MAX_CLAIMED_WINDOWS
         };
         let mut requests = Vec::new();
-        for (sites, episode) in claimed.take(max_count) {
+        let has_sample = watch.sample_check.is_some() && !is_round_futile;
+        for (sites, episode) in claimed.take(max_count).filter(|_| !has_sample) {
             for site in sites {
                 self.last_id += 1;
                 (self.requests).request_verdicts(
@@ -544,14 +705,18 @@ impl Watches {
                 requests.push((site, self.last_id));
             }
         }
-        if !requests.is_empty() && !is_round_futile {
+        if (has_sample || !requests.is_empty()) && !is_round_futile {
             watch.verdict_round = Some(Box::new(VerdictRound {
                 requests,
                 started_ms: clock_ms,
+                earliest_end_ms: None,
                 window_count: watch.windows.len(),
             }));
+            self.start_sample_check(first, clock_ms);
             return (Stage::AwaitingVerdicts, deadline_ms);
         }
+        self.end_sample_check(first);
+        let watch = &self.watches[first];
         tracing::debug!(
             alert_id =
                 (watch.iter_episodes(first).next()).map(|episode| hex::encode(episode.get_id())),
@@ -568,31 +733,44 @@ impl Watches {
 
     /// Returns the messages that the sites' windows admit.
     pub fn take_messages(&mut self, clock_ms: i64) -> Vec<(SiteId, SummaryRequest)> {
-        let is_decided = |episode: &Episode| self.decided.contains(episode);
+        let is_decided = |episode: &Episode| {
+            self.decided.contains(episode) || self.delegated.contains_key(episode)
+        };
         (self.requests).take_messages(clock_ms, is_decided, |site, id| {
+            if let Some(episode) = self.sample_checks.get(&id) {
+                return (self.watches.get_mut(episode)?.sample_check.as_mut()?).build_request(site);
+            }
             let watch = self.watches.get_mut(self.episodes.get(&id)?)?;
             let progress = watch.sites.get_mut(&site)?;
             progress.is_served = true;
-            Some(match std::mem::replace(&mut progress.is_sent, true) {
-                true => SummaryRequest::RequestPage { id },
-                false => SummaryRequest::Watch {
-                    id,
-                    selector: watch.selector.clone(),
-                },
-            })
+            Some(SummaryRequest::request_page(
+                id,
+                &watch.selector,
+                &mut progress.is_sent,
+            ))
         })
     }
 
     /// Notes that `site` has sent the verdicts of the request `id`.
     pub fn handle_verdicts_end(&mut self, (site, id): (SiteId, u64), clock_ms: i64) -> Option<()> {
         let episode = self.requests.remove_verdict_request(site, id)?;
-        let first = self.get_first_episode(&episode);
+        self.finish_round_request(&episode, (site, id), clock_ms)
+    }
+
+    fn finish_round_request(
+        &mut self,
+        episode: &Episode,
+        request: (SiteId, u64),
+        clock_ms: i64,
+    ) -> Option<()> {
+        let first = self.get_first_episode(episode);
         let watch = self.watches.get_mut(&first)?;
         let round = watch.verdict_round.as_mut()?;
-        round.requests.retain(|request| *request != (site, id));
+        round.requests.retain(|other| *other != request);
         self.queues.record_answer(watch.entry.key, clock_ms);
         if round.requests.is_empty() {
-            (self.queues).set_stage(&mut watch.entry, Stage::AwaitingVerdicts, clock_ms);
+            let end_ms = round.earliest_end_ms.unwrap_or(clock_ms);
+            (self.queues).set_stage(&mut watch.entry, Stage::AwaitingVerdicts, end_ms);
         }
         Some(())
     }
@@ -609,8 +787,18 @@ impl Watches {
     /// Queues the started watches of `site` again, so that they load their facts from the start. Only
     /// those that have changed since `recent_ms` remain new.
     pub fn repeat_watches(&mut self, site: SiteId, recent_ms: i64) {
-        for watch in self.watches.values_mut().filter(|watch| watch.is_started()) {
-            let Some(progress) = watch.sites.get_mut(&site) else {
+        for watch in self
+            .watches
+            .values_mut()
+            .filter(|watch| !watch.is_waiting())
+        {
+            let (flow, is_started) = (watch.get_flow(), watch.is_started());
+            if let Some(check) = &mut watch.sample_check
+                && check.restart_site(site)
+            {
+                self.requests.request_page(site, flow, check.id);
+            }
+            let Some(progress) = watch.sites.get_mut(&site).filter(|_| is_started) else {
                 continue;
             };
             *progress = SiteProgress {
@@ -642,7 +830,7 @@ impl Watches {
         (self.queues).set_stage(&mut watch.entry, Stage::Running, i64::MAX);
         match end {
             PageEnd::Unfinished => self.requests.request_page(site, watch.get_flow(), id),
-            _ => self.requests.remove_page_request(site, id),
+            _ => self.requests.end_pages((site, id), None),
         }
         Some(watch.iter_episodes(first))
     }
@@ -668,6 +856,7 @@ impl Watches {
     pub fn mark_decided(&mut self, episode: &Episode) {
         self.record_held_verdict(episode);
         self.decided.insert(episode.clone());
+        self.delegated.remove(episode);
         self.remove_episode(episode);
     }
 
@@ -685,6 +874,7 @@ impl Watches {
     }
 
     fn remove_watch(&mut self, first: &Episode, build_request: fn(u64) -> SummaryRequest) {
+        self.end_sample_check(first);
         let Some(watch) = self.watches.remove(first) else {
             return;
         };
@@ -695,10 +885,7 @@ impl Watches {
             self.prefixes.remove(&get_prefix(&episode));
         }
         for (site, progress) in watch.sites.iter().filter(|_| watch.is_started()) {
-            self.requests.remove_page_request(*site, id);
-            if progress.is_served {
-                self.requests.push_notification(*site, build_request(id));
-            }
+            (self.requests).end_pages((*site, id), progress.is_served.then(|| build_request(id)));
         }
     }
 
@@ -707,6 +894,7 @@ impl Watches {
     pub fn retain_episodes(&mut self, start_ms: i64, is_owned: impl Fn(&Key) -> bool) {
         let is_retained = |episode: &Episode| episode.get_time_range().end > start_ms;
         self.decided.retain(is_retained);
+        (self.delegated).retain(|episode, _| is_retained(episode) && is_owned(&episode.key));
         let episodes = (self.watches.iter())
             .flat_map(|(first, watch)| watch.iter_episodes(first))
             .filter(|episode| !is_retained(episode) || !is_owned(&episode.key));
