@@ -19,7 +19,9 @@ mod observation;
 pub mod storage;
 
 pub use chunk::{Chunk, Piece};
-pub use codec::{Decoder, Encoder, pack_evidence, unpack_contributions, unpack_evidence};
+pub use codec::{
+    Decoder, Encoder, Packer, Unpacker, pack_evidence, unpack_contributions, unpack_evidence,
+};
 pub use contribution::{ContributionView, decode_fact};
 pub use coverage::Coverage;
 pub use entries::{Entries, MAX_CONTROL_BYTES, MAX_ENTRY_BYTES};

@@ -104,6 +104,22 @@ fn read_kind(mut input: &[u8]) -> Option<u8> {
     attributes.first().copied()
 }
 
+/// Returns the parts that an unchecked `verdict` of version 2 or 3 shares with others, in their order: its rule
+/// and its certificates.
+pub fn list_repeated_strings(verdict: &[u8]) -> Vec<Vec<u8>> {
+    let take_strings = |input: &mut &[u8]| {
+        let version: u8 = take_value(input).filter(|version| (2..=VERSION).contains(version))?;
+        let (_, rule, (_, (_, proof, _))): (VerdictHeader, &[u8], Remainder) = take_value(input)?;
+        if version == 3 {
+            take_value::<&[u8]>(input)?;
+        }
+        let origins = proof.certificates.iter().map(Certificate::as_bytes);
+        let strings = [rule].into_iter().chain(origins).chain(take_value(input));
+        Some(strings.map(<[u8]>::to_vec).collect())
+    };
+    take_strings(&mut &*verdict).unwrap_or_default()
+}
+
 /// Whether `verdict` claims to be a finding.
 pub fn is_finding(verdict: &[u8]) -> bool {
     verdict.first() == Some(&VERSION) && read_kind(verdict) == Some(FINDING_KIND)

@@ -13,7 +13,8 @@ pub mod trust;
 
 pub use self::encoding::{
     Verdict, VerdictBody, VerdictHeader, append_signature, encode_level, find_decider_certificate,
-    has_later_version, is_finding, read_episode, read_rule_digest, toggle_finding_key,
+    has_later_version, is_finding, list_repeated_strings, read_episode, read_rule_digest,
+    toggle_finding_key,
 };
 pub use self::export::{ProofPart, attach_pack, build_export, take_pack};
 pub use self::followed::UNCONFIRMED_REASON;

@@ -7,6 +7,7 @@ mod compression;
 mod contribution;
 mod dictionary;
 mod evidence;
+mod packing;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ pub use self::contribution::unpack_contributions;
 use self::dictionary::{put_reference, take_reference};
 use self::evidence::{EvidenceDecoder, EvidenceEncoder, LARGE_CAPACITY, SMALL_CAPACITY};
 pub use self::evidence::{pack_evidence, unpack_evidence};
+pub use self::packing::{Packer, Unpacker};
 use crate::encoding::{encode_into, put_bytes, take_bytes, take_value};
 use crate::{ChunkId, Entries, LogId, Piece, Position, decode_fact};
 

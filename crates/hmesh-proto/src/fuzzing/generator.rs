@@ -658,6 +658,8 @@ impl<'a> Generator<'a> {
             8 => reply(SummaryReply::Complete(self.generate_value())),
             9 => reply(SummaryReply::Degraded(self.generate_value())),
             10 => reply(SummaryReply::ReceivingBacklog),
+            11 if self.is_unusual() => Message::AcceptsPacked,
+            11 if self.is_unusual() => Message::Packed(priority, bytes),
             11 if self.is_unusual() => Message::AttestedVerdict(
                 priority,
                 self.generate_verdict().into(),

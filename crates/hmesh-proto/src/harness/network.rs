@@ -13,7 +13,7 @@ use crate::fleet::directory::is_vessel_node;
 use crate::link::UrgentFlow;
 use crate::log::Piece;
 use crate::mesh::Mesh;
-use crate::wire::{Decoder, Encoder, Message, PageEnd, Priority, SummaryReply};
+use crate::wire::{Decoder, Encoder, Message, PageEnd, Priority, SummaryReply, Unpacker};
 
 /// A message with its batch decoded.
 #[derive(Clone, Debug)]
@@ -78,6 +78,7 @@ struct Route {
     remote: Endpoint,
     codecs: [(Decoder, Encoder); 2],
     feed_codecs: BTreeMap<u64, [(Decoder, Encoder); 2]>,
+    unpackers: [Unpacker; 2],
     urgent_flow: UrgentFlow,
 }
 
@@ -94,6 +95,11 @@ impl Route {
                 let (decoder, mut input) = (&mut self.urgent_flow.decoder, &batch[..]);
                 let pieces = std::iter::from_fn(|| decoder.take_piece(&mut input));
                 Payload::Pieces(Priority::Live, pieces.collect())
+            }
+            Message::Packed(priority, packed) => {
+                let payload = self.unpackers[priority as usize].unpack_message(&packed, usize::MAX);
+                let message = payload.and_then(|payload| Message::decode(&payload));
+                return self.decode_payload(message.expect("a mesh packs well-formed messages"));
             }
             Message::Pieces(priority, batch) => {
                 let (decoder, mut input) = (&mut self.codecs[priority as usize].0, &batch[..]);
@@ -380,6 +386,7 @@ impl Fleet {
                     remote,
                     codecs,
                     feed_codecs: BTreeMap::new(),
+                    unpackers: Default::default(),
                     urgent_flow: UrgentFlow::default(),
                 },
             );

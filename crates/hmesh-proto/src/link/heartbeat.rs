@@ -36,6 +36,14 @@ const SUBSCRIPTION_TRANSIT_MS: i64 = 10_000;
 /// Until then it is pinged after this silence: two intervals of those heartbeats.
 const PING_SILENCE_MS: i64 = 480;
 
+impl Link {
+    pub(super) fn record_proof_progress(&mut self, message: &Message, clock_ms: i64) {
+        if matches!(message, Message::Proof { .. } | Message::ProofProgress) {
+            self.proof_progress_ms = clock_ms;
+        }
+    }
+}
+
 impl Links {
     /// Accounts for a received message of `byte_count` bytes.
     pub fn record_receipt(
@@ -51,9 +59,7 @@ impl Links {
         if link.kind != LinkKind::Site {
             self.wan_received_ms = Some(self.clock_ms);
         }
-        if matches!(message, Message::Proof { .. } | Message::ProofProgress) {
-            link.proof_progress_ms = self.clock_ms;
-        }
+        link.record_proof_progress(message, self.clock_ms);
         let has_resumed = link.stalled_ms.take().is_some();
         if has_resumed {
             link.progress_ms = self.clock_ms;

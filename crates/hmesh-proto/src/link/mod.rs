@@ -8,6 +8,7 @@ mod delivery_window;
 mod dialling;
 mod heartbeat;
 mod pacing;
+mod packing;
 mod ping;
 mod repeats;
 mod request_window;
@@ -158,6 +159,16 @@ impl Links {
     }
 
     pub fn send(&mut self, connection: ConnectionId, message: Message) {
+        self.send_with_strings(connection, message, Vec::new())
+    }
+
+    /// Like [`Self::send`], for a batch whose verdicts have the [`hmesh_verdict::list_repeated_strings`] `strings`.
+    pub fn send_with_strings(
+        &mut self,
+        connection: ConnectionId,
+        message: Message,
+        strings: Vec<Vec<u8>>,
+    ) {
         let Some(link) = self.links.get_mut(&connection) else {
             return;
         };
@@ -171,6 +182,7 @@ impl Links {
             self.oversized_count += 1;
             return;
         }
+        let payload = link.pack_payload((&message, payload), strings);
         if let Some(priority) = message.get_priority() {
             if link.count_bytes_in_flight(Priority::Live) == 0 {
                 link.progress_ms = self.clock_ms;

@@ -12,7 +12,7 @@ use super::is_dialled;
 use super::repeats::Repeats;
 use super::urgent::UrgentFlow;
 use crate::timing::SATELLITE_ROUND_TRIP_MS;
-use crate::wire::{Decoder, Encoder, Message, Priority, Reach, Sketch};
+use crate::wire::{Decoder, Encoder, Message, Packer, Priority, Reach, Sketch, Unpacker};
 
 const STREAM_TIMEOUT_MS: i64 = 10_000;
 const SLOWEST_BYTES_PER_MS: i64 = 8;
@@ -100,6 +100,8 @@ pub enum Urgency {
 pub struct Flow {
     pub encoder: Encoder,
     pub decoder: Decoder,
+    pub(super) packer: Option<Box<Packer>>,
+    pub(super) unpacker: Option<Box<Unpacker>>,
     pub(super) sent_bytes: u64,
     pub(super) acknowledged_bytes: u64,
     pub(super) received_bytes: u64,
@@ -126,6 +128,8 @@ pub struct Link {
     pub round_trip_started_ms: Option<i64>,
     pub(super) pinged_ms: Option<i64>,
     pub flows: [Flow; 2],
+    /// Whether the peer has sent `AcceptsPacked`.
+    pub accepts_packed: bool,
     /// The peer's last `StateHashes::control`, until a transfer is requested.
     pub control_hash: Option<u64>,
     /// Whether a transfer has ended because the peer had no further control record.
@@ -238,6 +242,7 @@ impl Link {
             acknowledged_ms: None,
             progress_ms: clock_ms,
             proof_progress_ms: clock_ms,
+            accepts_packed: false,
             paced_until_ms: clock_ms,
             flush_ms: None,
             queued: Vec::new(),

@@ -99,6 +99,17 @@ impl Mesh {
             Message::Ping(sent_ms) => self.context.links.send(connection, Message::Pong(sent_ms)),
             Message::Pong(sent_ms) => self.context.links.handle_pong(connection, sent_ms),
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
+            Message::AcceptsPacked => {
+                if let Some(link) = self.context.links.get_mut(connection) {
+                    link.accepts_packed = link.kind == LinkKind::Shore;
+                }
+            }
+            Message::Packed(priority, packed) => {
+                match (self.context.links).unpack_message(connection, priority, &packed) {
+                    Some(message) => self.route_message(connection, message),
+                    None => self.context.reject_link(connection, "message_malformed"),
+                }
+            }
             Message::Urgent { fragment, .. } => self.handle_fragment(connection, fragment),
             Message::RepeatedSubscription(covered) => {
                 let purpose = Purpose::Uplink;

@@ -22,6 +22,7 @@ use crate::log::{ANNOTATION_SCOPE, Stream};
 use crate::query::lookup::LINES_HOP_LIMIT;
 use crate::site::tree::is_index_current;
 use crate::storage::SyncToken;
+use crate::wire::Message;
 
 /// The time after a pause in which closed links are noticed and replaced.
 const RECONNECTION_MS: i64 = 3000;
@@ -65,6 +66,9 @@ impl Mesh {
                 .links
                 .establish_link(connection, Arc::new(peer), address, kind)
         {
+            if kind == LinkKind::Shore {
+                self.context.links.send(connection, Message::AcceptsPacked);
+            }
             (self.retention).send_clock_report(&mut self.context, connection);
             send_initial_messages(&mut self.context, connection);
             self.context.request_reconciliation();

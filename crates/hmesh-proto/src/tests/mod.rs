@@ -39,6 +39,7 @@ mod networks;
 mod notices;
 mod other_identities;
 mod pack_transfer;
+mod packing;
 mod partial_views;
 mod parts;
 mod previews;

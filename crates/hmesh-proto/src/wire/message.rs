@@ -554,6 +554,10 @@ pub enum Message {
     DeciderProgress(Box<super::DeciderProgress>),
     /// From the server of a site's feed, a verdict that it has decided itself. Releases before 0.3.5 skip it.
     AttestedVerdict(Priority, ByteBuf, Attestation),
+    /// Starts a link between shore processes, and permits `Packed`. Releases before 0.3.5 skip it.
+    AcceptsPacked,
+    /// A message of this channel, in the encoding of the channel's `Packer`.
+    Packed(Priority, ByteBuf),
 }
 
 impl Message {
@@ -614,6 +618,7 @@ impl Message {
             Message::Control(ControlMessage::Fragment { id, .. }) => Some(id.get_priority()),
             Message::Control(ControlMessage::PublicationTimes(priority, _))
             | Message::Pieces(priority, _)
+            | Message::Packed(priority, _)
             | Message::AttestedVerdict(priority, ..)
             | Message::Proof { priority, .. }
             | Message::Sync(_, SyncMessage::CaughtUp { priority, .. }) => Some(*priority),

@@ -16,7 +16,7 @@ pub use self::history::*;
 pub use self::member::*;
 pub use self::message::*;
 pub use self::preview::*;
-pub use hmesh_log::{Decoder, Encoder};
+pub use hmesh_log::{Decoder, Encoder, Packer, Unpacker};
 
 pub use self::progress::{DeciderLoad, DeciderProgress, PartitionSet};
 pub use self::sketch::{CELL_BYTES, Sketch};

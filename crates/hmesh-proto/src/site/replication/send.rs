@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use hmesh_api::ConnectionId;
 use hmesh_identity::SiteId;
+use hmesh_verdict::list_repeated_strings;
 
 use super::Replicator;
 use super::expired::send_expired_positions;
@@ -292,7 +293,7 @@ impl Replicator {
                 includes_routine: !is_routine_held,
                 includes_storms: link.has_storm_window(),
             };
-            let mut batch = Vec::new();
+            let (mut batch, mut strings) = (Vec::new(), Vec::new());
             while batch.len() < link.get_message_bytes()
                 && let Some(piece) = take_piece(
                     outbound,
@@ -305,6 +306,9 @@ impl Replicator {
                 if outbound.is_satellite_upload() {
                     outbound.urgent_upload.record_piece(link, priority, &piece);
                 }
+                if link.accepts_packed && piece.chunk.log.stream.is_verdict() {
+                    strings.extend(piece.entries.iter().flat_map(list_repeated_strings));
+                }
                 let start = batch.len();
                 link.flows[priority as usize]
                     .encoder
@@ -314,9 +318,8 @@ impl Replicator {
             if batch.is_empty() {
                 break;
             }
-            context
-                .links
-                .send(connection, Message::Pieces(priority, batch.into()));
+            let message = Message::Pieces(priority, batch.into());
+            (context.links).send_with_strings(connection, message, strings);
             has_sent = true;
         }
         if skipped.chunk_count == MAX_EXPIRED_READS {
