@@ -1,6 +1,6 @@
 //! A vessel that loses all its disks.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -8,7 +8,7 @@ use super::partial_views::{ONE_HOST, submit_host_events};
 use super::retention::{build_old_contributions, count_stored_entries};
 use super::*;
 use crate::log::Position;
-use crate::wire::SyncMessage;
+use crate::wire::{Purpose, SyncMessage};
 
 const PORT: HostIndex = 0;
 const VESSEL: Range<HostIndex> = 1..4;
@@ -671,4 +671,42 @@ fn a_mirror_resends_the_refilled_chunks_whose_certificate_the_gateway_lacks() {
     assert!(fleet.count_drops(1, crate::log::Refusal::MissingCertificate.get_reason()) > 0);
     let score = fleet.get_mesh(1).get_score(&key, START_MS + 10);
     assert_eq!(score.map(|score| score.score), Some(2.0));
+}
+
+/// After the loss of a packet, the mirror answers the datagram that repeats a `Subscribe`. The stream's copy can
+/// then follow the request for a refill, which has another stream.
+#[test]
+fn a_refill_arrives_although_a_late_subscribe_restarts_the_mirror_s_subscription() {
+    let (mut fleet, key) = (start_fleet(), build_key(LARGE_RULE, "target"));
+    fleet.submit_events(2, &key, 0..20);
+    fleet.run_for(REPAIR_MS);
+    let (gateway, messages) = (VESSEL.start, Rc::new(RefCell::new(Vec::new())));
+    let recorded = messages.clone();
+    fleet.add_filter(gateway, move |_, payload| {
+        let mut recorded = recorded.borrow_mut();
+        match (recorded.len(), &*payload) {
+            (0, Payload::Message(Message::Sync(_, SyncMessage::Subscribe { purpose, .. })))
+                if *purpose == Purpose::Uplink =>
+            {
+                recorded.push(payload.clone())
+            }
+            (1, Payload::Message(Message::Sync(_, SyncMessage::RequestRefill { .. }))) => {
+                recorded.insert(0, replace_by_unknown_message(payload))
+            }
+            _ => {}
+        }
+        true
+    });
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_until(REPAIR_MS, |_| messages.borrow().len() == 2);
+    let payloads = messages.borrow().clone();
+    for payload in payloads {
+        fleet.inject_payload(gateway, PORT, payload);
+    }
+    fleet.run_for(2 * TIMELY_MS);
+    let score = fleet.get_mesh(gateway).get_score(&key, START_MS + 999);
+    assert_eq!(
+        score.map(|score| (score.score, score.complete)),
+        Some((20.0, true))
+    );
 }

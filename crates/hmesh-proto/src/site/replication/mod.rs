@@ -384,6 +384,7 @@ impl Replicator {
                     &context.logs,
                 );
                 if outbound.is_satellite_upload() {
+                    self.restart_refill(key);
                     outbound.head_deferral_ms = context.config.uplink_signature_interval_ms.into();
                     let recent_chunks = &self.recent_chunks;
                     let bytes_per_second =

@@ -307,6 +307,14 @@ impl Replicator {
         });
     }
 
+    /// Makes a gateway request its refill again on the subscription `key`, which the mirror has just answered. A
+    /// mirror also answers a repeated `Subscribe`, and has then discarded the earlier request and its queue.
+    pub(super) fn restart_refill(&mut self, key: SubscriptionKey) {
+        if let Some(inbound) = self.inbound.get_mut(&key) {
+            (inbound.refill, inbound.is_refill_answered) = (None, false);
+        }
+    }
+
     /// Whether a mirror has told this gateway of `site` all that it will send.
     pub fn has_refill_answer(&self, site: SiteId) -> bool {
         (self.inbound.range(get_site_keys(site)))
