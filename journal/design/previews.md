@@ -50,7 +50,8 @@ busiest logs does not help: the others then fit the link exactly, and keep its q
 - **The exceptions of diverted logs can go.** Without them an attack on a flooded node took 6.4 s in the simulator, so they are back. The rest of the
   urgency machinery stays too: it takes 0.4 s, and a preview 2.1 s. 
 - **A preview should start after 0.7 s.** After a failover a few hundred entries wait for seconds while the link gathers speed. Under 512 entries it now waits 5 s.
-- **Beyond the budget, 120 kB of records at once are enough.** In the simulator, 25,000 waiting entities then took minutes. The burst is 2 MB, and outlasts a reconnection.
+- **Beyond the budget, 120 kB of records at once are enough.** In the simulator, 25,000 waiting entities then took minutes. The burst became 2 MB, and outlasts a reconnection.
+  Four failovers used that up ([V125](../bugs/detection/V125-missed-episode-of-two-vessels.md)), so the stored records now have half of their daily limit at once.
 
 ## The daily budget
 

@@ -141,3 +141,39 @@ fn previews_whose_end_a_mirror_has_missed_do_not_displace_the_present_one() {
     fleet.submit_events(gateway, &key, 1..3);
     fleet.expect_alert(&key, TIMELY_MS);
 }
+
+/// Each new uplink sends the preview again, and the weakest keys come last.
+#[test]
+fn repeated_previews_of_a_backlog_do_not_delay_the_alerts_of_its_weakest_keys() {
+    const PREVIEW_COUNT: usize = 12;
+    let mut fleet = start_fleet();
+    let gateway = find_gateway(&mut fleet, VESSEL);
+    fleet.apply_input(gateway, |mesh, _| mesh.record_wan_bytes(BUDGET_BYTES));
+    fleet.run_for(1000);
+    let keys = Vec::from_iter((0..8).map(|index| build_key(SMALL_RULE, &format!("weak-{index}"))));
+    for key in &keys {
+        fleet.submit_events(gateway, key, 0..1);
+    }
+    // These share the counter of `keys`, and each has more events.
+    let stronger_keys = (0..16_000).map(|index| build_key(SMALL_RULE, &index.to_string()));
+    let contributions = stronger_keys.flat_map(|key| build_contributions(&key, 0..2));
+    fleet.submit_contributions(gateway, contributions.collect());
+    for _ in 0..PREVIEW_COUNT {
+        fleet.run_for(2 * TIMELY_MS);
+        fleet.apply_input(gateway, |mesh, _| {
+            mesh.preview_sender.end_preview(&mut mesh.context)
+        });
+    }
+    fleet.run_for(2 * TIMELY_MS);
+    let sent_bytes = fleet
+        .get_mesh(gateway)
+        .context
+        .counters
+        .preview_record_bytes;
+    // With fewer, the limit of the live records would suffice.
+    assert!(sent_bytes > 2_000_000, "{sent_bytes} bytes of records");
+    for key in &keys {
+        fleet.submit_events(PORT_NODE, key, 1..3);
+        fleet.expect_alert(key, TIMELY_MS);
+    }
+}

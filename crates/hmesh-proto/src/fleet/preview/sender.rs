@@ -14,7 +14,7 @@ use crate::link::{Shares, Urgency};
 use crate::log::{ChunkId, Coverage, LogStore, Position};
 use crate::routing::get_role_index;
 use crate::site::replication::Replicator;
-use crate::timing::SATELLITE_ROUND_TRIP_MS;
+use crate::timing::{DAY_MS, SATELLITE_ROUND_TRIP_MS};
 use crate::wire::{Message, PreviewReply, PreviewRequest, PreviewUpdate, Priority};
 
 /// A few entries wait this long while a new uplink gathers speed, and a preview would only delay them.
@@ -41,13 +41,12 @@ const LIVE_RECORD_RATE: Rate = Rate {
     interval_ms: 1,
     burst: 2000,
 };
-/// The rate of the live and of the stored records beyond the daily budget: at most 86 MB a day each.
-const METERED_BYTES_PER_SECOND: u32 = 1000;
-/// Beyond the daily budget, 2 MB may be sent at once: the records of a backlog of days.
-const METERED_RECORD_RATE: Rate = Rate {
-    interval_ms: 1,
-    burst: 2_000_000,
-};
+/// The limits of the records beyond the daily budget, by [`Priority`]. Each has the bytes of a second, and the
+/// milliseconds of that rate which may be sent at once. Both allow about 86 MB a day.
+///
+/// Each new uplink repeats the stored records, which take up to about 3 MB. So half of their daily limit is
+/// available at once, or the weakest keys of a backlog would wait for up to an hour after a failover.
+const METERED_LIMITS: [(u32, i64); 2] = [(1000, 2_000_000), (500, DAY_MS)];
 /// A quarter of a 64 kbit/s link.
 const MIN_LIVE_BYTES_PER_SECOND: u32 = 2000;
 /// The weights of stored facts and stored records.
@@ -237,11 +236,14 @@ impl Preview {
         };
         let live_rate = (link.get_delivered_bytes_per_second() / 4).max(MIN_LIVE_BYTES_PER_SECOND);
         let limit = match metered {
-            Some(budgets) => Some((
-                &mut budgets[priority as usize],
-                METERED_RECORD_RATE,
-                METERED_BYTES_PER_SECOND,
-            )),
+            Some(budgets) => {
+                let (bytes_per_second, burst) = METERED_LIMITS[priority as usize];
+                let rate = Rate {
+                    interval_ms: 1,
+                    burst,
+                };
+                Some((&mut budgets[priority as usize], rate, bytes_per_second))
+            }
             None => is_live.then_some((&mut self.live_budget, LIVE_RECORD_RATE, live_rate)),
         };
         if !self.records.has_records(is_live)
