@@ -306,3 +306,23 @@ fn an_alert_of_a_site_local_key_is_marked() {
         });
     }
 }
+
+/// No site reports a return when the answers arrive again, so nothing else repeats the check.
+#[test]
+fn an_alert_is_marked_soon_after_its_checks_have_stopped_failing() {
+    let (mut fleet, absent) = (Fleet::start(&[("port-a", 2), ("port-b", 1)]), 2);
+    fleet.network.cut_groups = [[0, 1].into(), [absent].into()];
+    submit_host_events(&mut fleet, absent, ONE_HOST, 100..103);
+    fleet.run_for(REPAIR_MS);
+    fleet.add_filter(fleet.console, |_, payload| {
+        !matches!(payload, Payload::Message(Message::RequestLookup { .. }))
+    });
+    submit_host_events(&mut fleet, 0, ONE_HOST, 100..102);
+    submit_host_events(&mut fleet, 1, ONE_HOST, 102..103);
+    fleet.expect_alert(&build_key(SMALL_RULE, "target"), TIMELY_MS);
+    fleet.network.cut_groups = Default::default();
+    fleet.run_for(2 * REPAIR_MS);
+    assert_eq!(list_single_sources(&fleet), [""; 0]);
+    fleet.hosts[fleet.console].filters.clear();
+    expect_single_source(&mut fleet, absent);
+}

@@ -15,12 +15,14 @@ pub const MAX_ALERTS: usize = 8192;
 /// The delays of the rounds that follow an alert or a return, each from the previous one. The later
 /// ones cover a lost request, and the backlog inside a site, which no report shows.
 const ROUND_DELAYS_MS: [i64; 4] = [8000, 15_000, 60_000, 600_000];
-/// The delay between the checks of a marked alert is its age divided by this.
+/// The delay between the checks of a marked alert, and after a failed check, is the alert's age divided by this.
 const MARK_AGE_DIVISOR: i64 = 8;
 /// Limits that delay until the alert's window has ended.
 const MAX_OPEN_WINDOW_DELAY_MS: i64 = 30_000;
 /// The round of a check that no further round follows.
 const EXTRA_ROUND: usize = ROUND_DELAYS_MS.len();
+/// The round of a check that repeats a failed one.
+const RETRY_ROUND: usize = EXTRA_ROUND + 1;
 /// Covers the time until a site reports a failure.
 const DEGRADATION_MARGIN_MS: i64 = 120_000;
 
@@ -62,11 +64,17 @@ pub struct RecheckSchedule {
     examined: Coverage,
     /// The due time and the round of the checks in the whole fleet.
     fleet_checks: BTreeSet<(i64, AlertKey, usize)>,
+    /// The alerts that have a check of [`RETRY_ROUND`] in `fleet_checks`.
+    retried: BTreeSet<AlertKey>,
     sites: BTreeMap<SiteId, SiteState>,
     /// When the stored alerts were loaded, which schedules their checks in the whole fleet.
     loaded_ms: Option<i64>,
     is_changed: bool,
     next_store_ms: i64,
+}
+
+fn compute_delay_ms((arrived_ms, _): AlertKey, clock_ms: i64) -> i64 {
+    ((clock_ms - arrived_ms) / MARK_AGE_DIVISOR).max(ROUND_DELAYS_MS[0])
 }
 
 impl RecheckSchedule {
@@ -83,6 +91,17 @@ impl RecheckSchedule {
 
     pub fn add_extra_check(&mut self, alert: AlertKey, due_ms: i64) {
         self.fleet_checks.insert((due_ms, alert, EXTRA_ROUND));
+    }
+
+    /// Repeats a failed check of `alert` in the whole fleet, unless a retry is pending. The delay grows with its age.
+    pub fn schedule_retry(&mut self, alert: AlertKey, clock_ms: i64) {
+        if self.alerts.contains(&alert) && self.retried.insert(alert) {
+            self.fleet_checks.insert((
+                clock_ms + compute_delay_ms(alert, clock_ms),
+                alert,
+                RETRY_ROUND,
+            ));
+        }
     }
 
     pub fn record_examined(&mut self, position: Position) {
@@ -112,6 +131,7 @@ impl RecheckSchedule {
     pub fn remove_alert(&mut self, alert: &AlertKey) {
         self.positions.remove(&alert.1);
         self.marks.remove(&alert.1);
+        self.retried.remove(alert);
         self.is_changed |= self.alerts.remove(alert);
     }
 
@@ -130,7 +150,7 @@ impl RecheckSchedule {
         if !self.alerts.contains(&alert) {
             return;
         }
-        let mut delay_ms = ((clock_ms - alert.0) / MARK_AGE_DIVISOR).max(ROUND_DELAYS_MS[0]);
+        let mut delay_ms = compute_delay_ms(alert, clock_ms);
         if is_window_open {
             delay_ms = delay_ms.min(MAX_OPEN_WINDOW_DELAY_MS);
         }
@@ -231,6 +251,9 @@ impl RecheckSchedule {
             && due_ms <= sweep_due_ms.unwrap_or(clock_ms)
         {
             self.fleet_checks.pop_first();
+            if round == RETRY_ROUND {
+                self.retried.remove(&alert);
+            }
             if self.alerts.contains(&alert) {
                 if let Some(delay_ms) = ROUND_DELAYS_MS.get(round + 1) {
                     (self.fleet_checks).insert((clock_ms + delay_ms, alert, round + 1));

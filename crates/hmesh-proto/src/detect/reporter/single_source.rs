@@ -316,8 +316,9 @@ impl Check {
             }
             Some(LookupAnswer::Evidence(evidence)) => self.facts.extend(evidence.facts),
             _ if self.is_marked => self.is_partial = true,
-            // A later round tries again.
+            // The check is repeated.
             _ => {
+                self.is_partial = true;
                 self.requests.clear();
                 return None;
             }
@@ -604,7 +605,18 @@ impl Reporter {
                 Stage::InTransit(_) => _ = check.advance_stage(context, replicator),
                 _ => {}
             }
-            !check.requests.is_empty() && check.deadline_ms > context.clock_ms
+            let is_running = !check.requests.is_empty() && check.deadline_ms > context.clock_ms;
+            let has_failed = !is_running && (check.is_partial || !check.requests.is_empty());
+            // A marked alert has its own schedule, and the return of a site repeats the checks of that site.
+            if has_failed
+                && !check.is_marked
+                && check.site.is_none()
+                && check.sources == Sources::ByNode
+            {
+                checks.schedules[check.sources as usize]
+                    .schedule_retry(check.alert, context.clock_ms);
+            }
+            is_running
         });
         for sources in [Sources::ByNode, Sources::ByHost] {
             let running = (checks.running.iter()).filter(|check| check.sources == sources);
