@@ -18,6 +18,9 @@ use crate::store::annotations::{compute_id, list_entity_mutes, list_payloads};
 use crate::store::columns::{Json, decompress_bytes, get_document};
 use crate::store::{StoredAlert, annotation_signers};
 
+/// Stands for the `duration` of a rule without `respond`. Once shared, an annotation outlasts any later `duration`.
+const PRESUMED_BLOCK_DURATION_MS: i64 = 24 * 3_600_000;
+
 /// An annotation that a response log should hold.
 pub struct Export {
     pub audience: Audience,
@@ -273,5 +276,8 @@ fn find_block_duration_ms(
     let original_name = original_name.as_ref().unwrap_or(name);
     let rule = (context.rules.rules().iter())
         .find(|rule| rule.definition().original_name == *original_name)?;
-    Some(context.rules.get_response(rule.id())?.duration_ms)
+    let response = context.rules.get_response(rule.id());
+    // A later pack may add `respond` while a shore site reaches no console.
+    (response.map(|response| response.duration_ms))
+        .or((context.identity.role == Role::Console).then_some(PRESUMED_BLOCK_DURATION_MS))
 }

@@ -255,9 +255,8 @@ async fn is_mute_shared_ashore(respond: &str) -> bool {
     (shared.iter()).any(|(audience, _)| *audience == Audience::Fleet)
 }
 
-/// V45, open. A shore site that no console reaches needs the mute when a pack adds `respond`.
+/// A shore site that no console reaches needs the mute when a pack adds `respond`.
 #[tokio::test]
-#[should_panic(expected = "the shore sites lack the mute")]
 async fn a_mute_reaches_the_shore_sites_before_its_rule_has_a_response() {
     assert!(is_mute_shared_ashore("respond: {block: source.ip, duration: 4h},").await);
     assert!(

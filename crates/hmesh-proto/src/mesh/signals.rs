@@ -68,6 +68,7 @@ impl Mesh {
 
     fn reload_responses(&mut self) {
         self.responses.reload_logs(&self.context);
+        (self.responses).request_deleted_logs(&mut self.context, &mut self.replicator);
         self.verdict_copier.restart_comparison();
     }
 

@@ -827,3 +827,68 @@ fn a_wiped_port_that_lists_no_other_site_serves_no_list_while_it_is_isolated() {
         "the wiped port serves an empty list"
     );
 }
+
+#[test]
+fn a_process_fetches_the_logs_again_that_it_has_deleted_under_a_shorter_duration() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let (origin, reader) = (0, fleet.console);
+    let publish_duration = |fleet: &mut Fleet, duration: &str| {
+        let respond = RESPOND.replace("4h", duration);
+        publish_rules(fleet, &[format_rule("guess", &respond, "failure", 2)]);
+    };
+    publish_duration(&mut fleet, "4h");
+    submit_failures(&mut fleet, &[0, 1], ATTACKER);
+    fleet.run_for(TIMELY_MS);
+    // The origin's logs are crowded, so each is deleted as soon as it has no effect.
+    let entry = encode_versioned(1, &(1u8, fleet.now.unix_ms, ByteBuf::new()));
+    fleet.apply_input(origin, |mesh, _| {
+        let entries = std::iter::repeat_n(entry, MAX_RESPONSE_ENTRIES as usize / 2);
+        (mesh.context).append_entries(RESPONSE_SCOPE, Stream::Annotation, entries);
+    });
+    fleet.run_for(TIMELY_MS);
+    let entry_count = count_entries(&mut fleet, reader);
+    assert!(entry_count > MAX_RESPONSE_ENTRIES / 2);
+
+    // Only `reader` applies the shorter duration.
+    fleet.add_filter(reader, |_, payload| {
+        if matches!(payload, Payload::Message(Message::Control(_))) {
+            replace_by_unknown_message(payload);
+        }
+        true
+    });
+    publish_duration(&mut fleet, "1s");
+    assert!(count_entries(&mut fleet, reader) < MAX_RESPONSE_ENTRIES / 2);
+    assert_eq!(count_entries(&mut fleet, origin), entry_count);
+    publish_duration(&mut fleet, "4h");
+    assert_eq!(count_entries(&mut fleet, reader), entry_count);
+    assert_eq!(list_blocked(&mut fleet, reader), [ATTACKER]);
+}
+
+#[test]
+fn a_port_that_reaches_no_console_has_the_earlier_mutes_when_a_pack_adds_a_response() {
+    let (mut fleet, port) = (Fleet::start_with_leaves(&[("port", 6)]), 0..6);
+    publish_rules(&mut fleet, &[format_rule("guess", "", "failure", 2)]);
+    submit_failures(&mut fleet, &[0, 1], ATTACKER);
+    let expires_at_ms = fleet.now.unix_ms + DAY_MS;
+    fleet.apply_input(fleet.console, |mesh, _| {
+        let (context, payload) = (&mut mesh.context, vec![1]);
+        (mesh.responses).share_annotation(context, Audience::Fleet, expires_at_ms, payload);
+        mesh.route_signals();
+    });
+    fleet.run_for(TIMELY_MS);
+    fleet.stop_host(fleet.console);
+    publish_rules_at(
+        &mut fleet,
+        0,
+        &[format_rule("guess", RESPOND, "failure", 2)],
+    );
+    fleet.run_for(TIMELY_MS);
+    for host in port {
+        let snapshot = fleet.get_mesh(host).read_blocks().unwrap();
+        assert_eq!(
+            (snapshot.records.len(), snapshot.annotations.len()),
+            (1, 1),
+            "host {host}"
+        );
+    }
+}

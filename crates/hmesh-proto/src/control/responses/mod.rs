@@ -101,6 +101,8 @@ pub struct Responses {
     /// Changes with `annotations`.
     annotation_version: u64,
     next_deletion_ms: i64,
+    /// Whether a log of the fleet's scope has been deleted under the present pack and revocations.
+    has_deleted_logs: bool,
     /// The end of each log to which this process appends, and the day of its first entry. The keys are a
     /// scope and the magnitude of the entries' lifetime, so that a long block keeps no short ones stored.
     open_logs: BTreeMap<(SiteId, u32), (Position, i64)>,
@@ -118,6 +120,18 @@ impl Responses {
         self.annotation_version += 1;
         self.lifted_addresses.clear();
         self.block_version += 1;
+    }
+
+    /// Requests the deleted logs again after a change of the rules or the revocations, which may have restored
+    /// their effect. A peer that has kept such a log counts it as delivered.
+    pub fn request_deleted_logs(&mut self, context: &mut Context, replicator: &mut Replicator) {
+        if std::mem::take(&mut self.has_deleted_logs) {
+            (self.is_synchronized, self.awaited_since_ms) = (false, None);
+            for connection in replicator.find_inbound(RESPONSE_SCOPE, Purpose::Responses) {
+                let key = (RESPONSE_SCOPE, connection);
+                replicator.start_subscription(context, key, Purpose::Responses);
+            }
+        }
     }
 
     pub fn add_entry(&mut self, position: Position) {
@@ -365,6 +379,7 @@ impl Responses {
         if logs.is_empty() {
             return;
         }
+        self.has_deleted_logs |= logs.iter().any(|log| log.site == RESPONSE_SCOPE);
         logs.iter().for_each(|log| context.logs.remove_log(*log));
         let is_held = |position: &Position| context.logs.held.contains(*position);
         (self.blocks).retain(|_, block| block.copies.iter().any(is_held));

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use hmesh_identity::Role;
+
 use super::has_responding_rule;
 use crate::context::Context;
 use crate::link::is_dialled;
@@ -17,7 +19,13 @@ pub fn reconcile_response_subscriptions(
     replicator: &mut Replicator,
     is_budget_exhausted: bool,
 ) {
-    let (mut keys, needs_fleet_scope) = (BTreeSet::new(), has_responding_rule(context));
+    // A console gives its mutes and marks to the shore sites' servers before a pack needs them.
+    let has_suppressions = context.identity.role == Role::Console
+        && context.logs.held.iter_site(RESPONSE_SCOPE).next().is_some();
+    let (mut keys, needs_fleet_scope) = (
+        BTreeSet::new(),
+        has_responding_rule(context) || has_suppressions,
+    );
     for (&(site, connection), inbound) in replicator.iter_inbound(..) {
         // A peer that has answered holds the site, so it accepts the vessel's scope too.
         if !(is_dialled(connection) && inbound.is_live() && inbound.is_required(context.clock_ms)) {
