@@ -124,3 +124,28 @@ fn a_vessel_raises_no_alert_from_the_aliases_of_one_host() {
     let has_alert = fleet.has_verified_alert(0, &build_key(SMALL_RULE, "target"));
     assert!(!has_alert, "an alias counts as a second host");
 }
+
+/// Node 0 has three events under `shared_name`. Nodes 1 and 2 each have a part of them under a name of their own.
+fn has_alert_after_renamed_copies(shared_name: &str, [first_name, second_name]: [&str; 2]) -> bool {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    submit_host_events(&mut fleet, 0, Some(shared_name), 0..3);
+    fleet.run_for(2 * TIMELY_MS);
+    submit_host_events(&mut fleet, 1, Some(first_name), 0..2);
+    submit_host_events(&mut fleet, 2, Some(second_name), 2..3);
+    fleet.run_for(2 * TIMELY_MS);
+    fleet.has_verified_alert(fleet.console, &build_key(SMALL_RULE, "target"))
+}
+
+#[test]
+fn two_hosts_are_two_sources_although_one_relay_has_renamed_both() {
+    assert!(has_alert_after_renamed_copies("relay", ["crane", "gate"]));
+}
+
+/// The evidence differs from that of two hosts behind one relay only in the names. See
+/// journal/bugs/detection/V142-two-relay-names.md.
+#[test]
+#[should_panic(expected = "two relay names count as two hosts")]
+fn one_host_is_one_source_although_two_relays_have_renamed_it() {
+    let has_alert = has_alert_after_renamed_copies("crane", ["relay-a", "relay-b"]);
+    assert!(!has_alert, "two relay names count as two hosts");
+}
