@@ -13,6 +13,8 @@ Scores and lookups each guessed whether they had all evidence, from roles, major
   and then subscribes to its mirrors. A fleet of one shore site has none, so it is complete when its members have answered.
 - A disk of an earlier release with logs counts as complete. On a vessel it also needs `uplink-has-met-mirror`.
 - After a member's return, or a stall of 3 s, the holder compares every member's report of its logs with its own.
+- Each score awaits that comparison too, because a member can answer probes while its entries are late. A report counts for 2 s, or consecutive scores would each wait for the next poll.
+  Lookups do not wait: a console sends them all the time, and a saturated site would delay each by 3 s. They are partial while the site is known to lag.
 
 ## Options for silent members
 
@@ -32,5 +34,5 @@ independently, that is 22% of the time (computed). A new shore site is flagged w
 ## What it cannot know
 
 - A member that has just been cut off counts as responsive until its failure is detected.
-- A site whose holders all start from old copies of their disks believes their stored state until its mirrors have sent the rest.
+- A site whose holders all start from old copies of their disks, or some of them from empty ones, believes their stored state until its mirrors have sent the rest.
 - A mirror that has lost its own disk, while the others are down, answers as if the site were new.

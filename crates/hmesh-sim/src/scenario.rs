@@ -61,8 +61,8 @@ pub struct Scenario {
     pub has_responses: bool,
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
-    /// Whether a score that claims to be complete must be exact during the run too. It is off because some
-    /// seeds break that (journal/bugs/storage/V26-empty-score-claims-completeness.md).
+    /// Whether a score that claims to be complete must be exact during the run too. It is off because seeds that
+    /// restore a cut-off site from old copies break that (journal/bugs/storage/V26-empty-score-claims-completeness.md).
     pub checks_complete_scores: bool,
     /// The bytes of messages that every host's processor handles in a millisecond. By default work takes no time.
     pub processor_bytes_per_ms: Option<usize>,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
 
 use hmesh_correlate::{Extractor, Fact, Observation, ObservationOrigin, RuleSet};
 use hmesh_event::MAX_FUTURE_MS;
@@ -41,6 +42,8 @@ enum WorldEvent {
     FaultEnd(usize),
     Timer(HostIndex),
     SyncCompletion(HostIndex),
+    /// A node continues the query of a score that began at the given time.
+    ScorePoll(HostIndex, Event, i64),
     /// The console's alert store commits.
     Commit,
 }
@@ -220,7 +223,7 @@ impl<'a> World<'a> {
             for peer in peers {
                 events
                     .iter()
-                    .for_each(|&event| self.query_score(peer, event, true));
+                    .for_each(|&event| self.query_score(peer, event, true, None));
             }
         }
     }
@@ -265,6 +268,9 @@ impl<'a> World<'a> {
                 {
                     self.handle_input(host, Input::Timeout);
                 }
+            }
+            WorldEvent::ScorePoll(host, event, started_ms) => {
+                self.query_score(host, event, false, Some(started_ms))
             }
             WorldEvent::Commit => {
                 let console = &mut self.hosts[self.scenario.topology.get_console()];
@@ -314,7 +320,12 @@ impl<'a> World<'a> {
                 self.history.submissions.push(submission);
                 self.handle_input(*host, Input::Submission(self.history.submissions.len() - 1));
             }
-            Action::QueryScore(host, event) => self.query_score(*host, *event, true),
+            Action::QueryScore(host, event) => {
+                self.query_score(*host, *event, true, None);
+                if self.scenario.checks_complete_scores {
+                    self.query_score(*host, *event, true, Some(self.now_ms));
+                }
+            }
             Action::Command(server, command) => self.run_command(index, *server, *command),
             Action::Reenrol { host, keeps_disk } => self.reenrol_host(*host, *keeps_disk),
             Action::SetRetention(host, retention_ms) => {
@@ -334,12 +345,21 @@ impl<'a> World<'a> {
         }
     }
 
-    fn query_score(&mut self, index: HostIndex, event: Event, may_forward: bool) {
+    /// With `started_ms`, the query awaits the members' evidence as the HTTP API does, and can be complete.
+    fn query_score(
+        &mut self,
+        index: HostIndex,
+        event: Event,
+        may_forward: bool,
+        started_ms: Option<i64>,
+    ) {
         let host = &mut self.hosts[index];
+        let now = host.read_clocks(self.now_ms);
         // A node may have either version of a changed rule.
         if let (ProcessState::Running, Some(process)) =
             (host.get_process_state(), &mut host.process)
             && !RuleKind::CHANGED.contains(&event.rule)
+            && started_ms.is_none_or(|started_ms| process.started_ms <= started_ms)
         {
             let observation = &event.extract_observations(&mut self.extractor)[0];
             let mut facts = Vec::new();
@@ -363,15 +383,24 @@ impl<'a> World<'a> {
                     .iter()
                     .position(is_archive)
                     .expect("an archive is a host");
-                return self.query_score(archive_index, event, false);
+                return self.query_score(archive_index, event, false, started_ms);
+            }
+            let mut has_arrived = false;
+            if let Some(started_ms) = started_ms {
+                let age_ms = self.now_ms - started_ms;
+                let Poll::Ready(result) = process.mesh.poll_evidence(now, &lookup, age_ms) else {
+                    let poll = WorldEvent::ScorePoll(index, event, started_ms);
+                    (self.scheduler).schedule_event(self.now_ms + 1 + age_ms / 8, poll);
+                    return self.handle_input(index, Input::Timeout);
+                };
+                has_arrived = result;
             }
             self.history.scores.push(ScoreReply {
                 host: index,
                 time_ms: self.now_ms,
                 event,
                 score: reply.as_ref().map(|reply| reply.score),
-                is_complete: self.scenario.checks_complete_scores
-                    && reply.is_some_and(|reply| reply.complete),
+                is_complete: has_arrived && reply.is_some_and(|reply| reply.complete),
             });
         }
     }

@@ -1,8 +1,8 @@
 //! Lookups that wait for evidence before they read the index.
 //!
 //! A member's request waits for that member's last entries: it may have just acknowledged them, and they
-//! travel on another stream. A score also waits for the other members' entries if a holder has failed,
-//! because the leaves of that holder must send them again. On a side without a complete holder, a lookup
+//! travel on another stream. A score also waits until every member has reported its logs and those entries
+//! have arrived, because a member can answer probes while its entries are late. On a side without a complete holder, a lookup
 //! of keys waits until the members have sent their facts.
 
 use std::task::Poll;
@@ -23,6 +23,9 @@ const ARRIVAL_TIMEOUT_MS: i64 = REQUEST_TIMEOUT_MS * 3 / 4;
 const MAX_DEFERRED_LOOKUPS: usize = 256;
 /// The leaves of a failed holder have another parent within this time.
 const FAILOVER_MS: i64 = 5000;
+/// A member's report counts for a score that is requested this much later. It exceeds the interval of the
+/// polls, so that consecutive scores share the reports and none waits for the next poll.
+const REPORT_LIFETIME_MS: i64 = 2000;
 
 struct DeferredLookup {
     requester: (ConnectionId, RequestId),
@@ -73,18 +76,26 @@ impl Mesh {
         }
     }
 
-    /// Whether no failure of a holder keeps entries that were acknowledged by `time_ms` from this node.
+    /// Whether this node has the members' entries for a score that was requested at `time_ms`.
     fn poll_members(&mut self, time_ms: i64) -> bool {
         let (context, deferred) = (&mut self.context, &mut self.deferred_lookups);
         deferred.observe_core(context);
         if self.completeness.is_confirming_members(context) {
             return false;
         }
-        if time_ms < deferred.failover_end_ms {
-            context.request_reconciliation();
-            return (self.lag_monitor.poll_lagging_members(context, time_ms)).is_empty();
+        // The leaves of a failed holder must send their last entries again.
+        let is_failover = time_ms < deferred.failover_end_ms;
+        let has_core = is_failover || context.membership.poll_answers(&deferred.core, time_ms);
+        // Without confirmed members the score is incomplete anyway.
+        if !is_failover && context.logs.history.members_confirmed_unix_ms.is_none() {
+            return has_core;
         }
-        context.membership.poll_answers(&deferred.core, time_ms)
+        let since_ms = time_ms - i64::from(!is_failover) * REPORT_LIFETIME_MS;
+        let has_entries = (self.lag_monitor.poll_lagging_members(context, since_ms)).is_empty();
+        if !has_entries {
+            context.request_reconciliation();
+        }
+        has_core && has_entries
     }
 
     pub(super) fn defer_lookup(

@@ -50,6 +50,8 @@ pub fn lacks_evidence_from(
     let is_site_complete = if context.is_own_site(site) {
         logs.history.completeness == Completeness::Complete
             && membership.view.are_all_responsive
+            // After a stall, the members are responsive before the view counts their evidence again.
+            && membership.view.get_minority().is_none()
             && (logs.history.members_confirmed_unix_ms)
                 .is_some_and(|unix_ms| unix_ms.abs_diff(context.unix_ms) < MAX_STALL_MS)
             && !replicator.lacks_refilled_evidence_from(context, since_ms)

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::*;
+use crate::wire::SyncMessage;
 use crate::{EvidenceLookup, Lookup, LookupAnswer};
 
 /// Returns the score of `key` at `host` if that claims to be complete.
@@ -239,5 +240,46 @@ fn a_holder_whose_minority_omits_the_asking_member_answers_no_score() {
     assert!(
         !matches!(&answer, Some(LookupAnswer::Score(score)) if score.score < 4.0),
         "{answer:?}"
+    );
+}
+
+/// Returns the score of `key` that the first holder gives to the leaf `host`.
+fn request_score(fleet: &mut Fleet, host: HostIndex, key: &Key) -> (f64, bool) {
+    let lookup = Lookup::Score(key.clone(), START_MS + 999);
+    match run_lookup(fleet, host, "port", lookup) {
+        Some(LookupAnswer::Score(score)) => (score.score, score.complete),
+        answer => panic!("unexpected answer {answer:?}"),
+    }
+}
+
+#[test]
+fn no_answer_is_complete_while_the_entries_of_a_responsive_member_are_late() {
+    let (mut fleet, key) = (
+        Fleet::start(&[("port", 12)]),
+        build_key(LARGE_RULE, "target"),
+    );
+    let (origin, reader, console) = (11, 10, fleet.console);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(request_score(&mut fleet, reader, &key), (0.0, true));
+    fleet.add_filter(origin, |_, payload| {
+        match payload {
+            Payload::Pieces(_, pieces) => pieces.clear(),
+            Payload::Message(Message::Sync(_, SyncMessage::EvidenceFollows(..))) => {
+                replace_by_unknown_message(payload);
+            }
+            _ => {}
+        }
+        true
+    });
+    fleet.submit_events(origin, &key, 0..4);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(request_score(&mut fleet, reader, &key), (0.0, false));
+    assert_eq!(get_complete_count(&mut fleet, console, "port", &key), None);
+    fleet.hosts[origin].filters.clear();
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(request_score(&mut fleet, reader, &key), (4.0, true));
+    assert_eq!(
+        get_complete_count(&mut fleet, console, "port", &key),
+        Some(4)
     );
 }

@@ -449,7 +449,6 @@ fn a_node_that_resumes_in_a_minority_does_not_count_what_it_received_before_its_
 }
 
 #[test]
-#[should_panic(expected = "complete scores lack events")]
 fn a_score_that_claims_to_be_complete_is_exact_under_random_faults() {
     let list_violations = |seed| {
         let mut scenario = generate_random(seed, &list_default_features());

@@ -110,7 +110,8 @@ fn is_answer_partial(
     let pause_ms = BACKLOG_PAUSE_MS + context.links.slack_ms;
     !replicas.is_indexed(site)
         || replicator.is_receiving_backlog(context, replicas, site, pause_ms)
-        || context.is_own_site(site) && replicator.is_any_evidence_in_transit()
+        || context.is_own_site(site)
+            && (replicator.is_any_evidence_in_transit() || context.is_site_lagging(site))
         || lacks_evidence_from(context, replicas, replicator, site, since_ms)
 }
 
