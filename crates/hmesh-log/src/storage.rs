@@ -148,6 +148,8 @@ pub struct Discarded {
     pub expired: Coverage,
     /// The highest event time of the evidence in `expired`.
     pub newest_evidence_ms: Option<i64>,
+    /// The highest event time of the verdicts and notices in `expired`.
+    pub newest_verdict_ms: Option<i64>,
     /// Lost to corruption; peers may have them.
     pub damaged: Coverage,
     /// Still stored, but the verification could not read them.

@@ -210,7 +210,9 @@ impl Storage for MemoryStorage {
         });
         let expired = Vec::from_iter(expired.map(|(_, record)| record));
         let evidence = (expired.iter()).filter(|record| record.log.stream.is_evidence());
+        let verdicts = (expired.iter()).filter(|record| record.log.stream.is_verdict());
         Discarded {
+            newest_verdict_ms: verdicts.map(|record| record.times.newest_ms).max(),
             newest_evidence_ms: evidence.map(|record| record.times.newest_ms).max(),
             expired: expired.iter().map(get_positions).collect(),
             damaged: std::mem::take(&mut content.damaged),

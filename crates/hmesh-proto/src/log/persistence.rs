@@ -167,6 +167,7 @@ impl LogStore {
         let Discarded {
             expired,
             newest_evidence_ms,
+            newest_verdict_ms,
             damaged: mut lost,
             mut unreadable,
         } = self
@@ -182,10 +183,12 @@ impl LogStore {
         while let Some((chunk, _)) = damaged.pop_chunk() {
             self.truncated_chunks.insert(chunk);
         }
-        self.history.deleted_early = match oldest_ms >= Some(expiry_ms) {
-            true => expired.clone(),
-            false => Default::default(),
+        // A verdict can outlast its evidence, so the age of the oldest evidence does not bound its age.
+        let is_early = |log: &LogId| match log.stream.is_verdict() {
+            true => newest_verdict_ms.min(oldest_ms) >= Some(expiry_ms),
+            false => oldest_ms >= Some(expiry_ms),
         };
+        self.history.deleted_early = expired.iter().filter(|(log, _)| is_early(log)).collect();
         self.expired.extend(expired.iter());
         lost.extend(expired.iter());
         self.held.subtract(&lost);

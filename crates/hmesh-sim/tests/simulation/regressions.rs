@@ -3,7 +3,7 @@
 use hmesh_sim::scenarios::{Feature, generate_random};
 use hmesh_sim::{
     Action, Command, Crash, CutDirection, DiskReplacement, Event, EventHost, Fault, HostFault,
-    HostIndex, Pack, PackChange, RuleKind, Scenario, Target, Topology, run_scenario,
+    HostIndex, LineForm, Pack, PackChange, RuleKind, Scenario, Target, Topology, run_scenario,
 };
 
 fn build_event(id: u64) -> Event {
@@ -78,17 +78,6 @@ fn an_alert_whose_pack_is_lost_is_listed_as_unverified() {
 fn a_restart_raises_no_episode_that_was_given_up_as_expired() {
     let scenario = generate_random(20_081, Feature::list_all());
     assert_eq!(run_scenario(&scenario).violations, []);
-}
-
-/// V125, open. The cause is not traced, so a change of timing can hide it.
-#[test]
-#[should_panic(expected = "an episode of two vessels is missed")]
-fn an_episode_of_a_full_vessel_and_a_metered_one_raises_an_alert() {
-    let violations = run_scenario(&generate_random(30_120, Feature::list_all())).violations;
-    assert!(
-        violations.is_empty(),
-        "an episode of two vessels is missed: {violations:?}"
-    );
 }
 
 /// An owner with a retention period of 60 s has evidence of a window that ended over 2 minutes earlier.
@@ -222,4 +211,87 @@ fn declared_copies_of_some_events_hide_no_finding() {
     }
     let report = run_scenario(&scenario);
     assert_eq!((report.violations, report.finding_count), (vec![], 1));
+}
+
+/// Node 0 has eight events in full. Node 1 has the first four as repeat summaries, which are dated like the others.
+#[test]
+fn repeat_summaries_at_another_node_hide_no_finding() {
+    let mut scenario = Scenario::new(0, Topology::new(&[2], &[]));
+    let build_events = |ids: std::ops::Range<u64>| {
+        Vec::from_iter(ids.map(|id| Event {
+            time_ms: 12_000 + id as i64 / 4 * 1000,
+            host: EventHost::Name(0),
+            ..build_event(id)
+        }))
+    };
+    // Node 1 logs first, so it cannot give its repeats the identities of the full copies.
+    for (sent_ms, node, ids, form) in [
+        (12_000, 1, 0..4, LineForm::Summarized),
+        (12_500, 0, 0..8, LineForm::Full),
+    ] {
+        let action = Action::SendLines(node, build_events(ids), form);
+        scenario.actions.push((sent_ms, action));
+    }
+    let report = run_scenario(&scenario);
+    assert_eq!((report.violations, report.finding_count), (vec![], 1));
+}
+
+/// The verdict outlasts its evidence until the console has signed a receipt, and expires beside newer evidence.
+#[test]
+fn the_audit_of_deletions_does_not_take_the_expiry_of_a_verdict_for_an_early_deletion() {
+    use RuleKind::{Capped, Nested, RiskScore, ValueCount, ValueSum};
+    let mut scenario = Scenario::new(0, Topology::new(&[2, 1], &[]));
+    scenario.omitted_rules = &[RiskScore, ValueCount, ValueSum, Capped, Nested];
+    (scenario.topology.retentions_ms, scenario.queries_scores) = (vec![60_000; 4], false);
+    let console = scenario.topology.get_console();
+    let cut = Fault::Cut([console].into(), CutDirection::Both);
+    scenario.add_fault(10_000, 400_000, cut);
+    send_episode(&mut scenario, 12_000, [0, 0, 0, 1, 1]);
+    for time_ms in [400_000, 450_000] {
+        let event = Event {
+            time_ms,
+            ..build_event(time_ms as u64)
+        };
+        (scenario.actions).push((time_ms, Action::Send(0, vec![event])));
+    }
+    assert_eq!(run_scenario(&scenario).violations, []);
+}
+
+/// Returns a scenario in which node 1 acknowledges an episode's events, and complete scores are checked.
+fn build_score_scenario(topology: Topology) -> Scenario {
+    let mut scenario = Scenario::new(0, topology);
+    scenario.checks_complete_scores = true;
+    send_episode(&mut scenario, 12_000, [1; 5]);
+    scenario
+}
+
+#[test]
+fn a_node_that_resumes_claims_no_complete_score_while_it_masks_its_members() {
+    let mut scenario = build_score_scenario(Topology::new(&[3], &[]));
+    scenario.add_fault(
+        20_000,
+        12_000,
+        Fault::Host(Target::Host(0), HostFault::Pause),
+    );
+    for time_ms in (32_000..33_000).step_by(10) {
+        (scenario.actions).push((time_ms, Action::QueryScore(0, build_event(0))));
+    }
+    assert_eq!(run_scenario(&scenario).violations, []);
+}
+
+/// V26, open. The vessel cannot tell the old copy of its disk from the disk that it had at its stop.
+#[test]
+#[should_panic(expected = "a restored site claims a complete score")]
+fn a_cut_off_site_that_starts_from_an_old_copy_claims_no_complete_score() {
+    let mut scenario = build_score_scenario(Topology::new(&[1], &[1]));
+    scenario.actions.push((11_000, Action::BackUpDisks));
+    let restore = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Backup));
+    scenario.add_fault(40_000, 1000, Fault::Host(Target::Host(1), restore));
+    scenario.add_fault(40_000, 30_000, Fault::Cut([1].into(), CutDirection::Both));
+    (scenario.actions).push((60_000, Action::QueryScore(1, build_event(0))));
+    let violations = run_scenario(&scenario).violations;
+    assert!(
+        violations.is_empty(),
+        "a restored site claims a complete score: {violations:?}"
+    );
 }

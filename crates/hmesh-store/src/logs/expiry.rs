@@ -141,6 +141,8 @@ impl Store {
     fn record_expired_time(&mut self, log: LogId, time_ms: i64) {
         let newest_ms = &mut self.discarded.newest_evidence_ms;
         *newest_ms = (*newest_ms).max(log.stream.is_evidence().then_some(time_ms));
+        let newest_ms = &mut self.discarded.newest_verdict_ms;
+        *newest_ms = (*newest_ms).max(log.stream.is_verdict().then_some(time_ms));
     }
 
     fn discard_chunks(&mut self, log: LogId, sequences: Range<u64>) {

@@ -150,6 +150,10 @@ fn search_witness(
     }
 }
 
+fn has_two_sources(rule: &Rule, episode: &Episode, witness: &Witness) -> bool {
+    (rule.evaluate_at(&episode.key, witness.time_ms, &witness.facts)).is_some()
+}
+
 /// Omits the copies of other nodes from `witness`, unless the condition needs them.
 fn select_single_node(rule: &Rule, key: &Key, witness: Witness) -> Witness {
     let nodes = BTreeSet::from_iter(witness.facts.iter().map(|fact| fact.source.node));
@@ -272,6 +276,10 @@ impl Decider {
             _ => Box::new(self.prove_witness(parts, key, candidate, rule)?),
         };
         match poll_surplus_exclusion(parts, key, &mut candidate.common, &mut proving) {
+            // The episode's next search reports it again, if further copies leave it one source.
+            Poll::Ready(false) if has_two_sources(&proving.rule, episode, &proving.witness) => {
+                return Err(Stop::End("its witness has two sources"));
+            }
             Poll::Ready(false) => return Ok(*proving),
             Poll::Ready(true) => {}
             Poll::Pending => candidate.proving = Some(proving),
@@ -293,11 +301,11 @@ impl Decider {
             return Err(schedule_retry(candidate, clock_ms));
         }
         let witness = search_witness(parts, episode, candidate)?;
-        // The episode's next search reports it again, if further copies leave it one source.
-        if (rule.evaluate_at(&episode.key, witness.time_ms, &witness.facts)).is_some() {
-            return Err(Stop::End("its witness has two sources"));
-        }
-        let witness = select_single_node(&rule, &episode.key, witness);
+        // One of the two sources may only repeat the other's events under other identities, which the proof shows.
+        let witness = match has_two_sources(&rule, episode, &witness) {
+            true => witness,
+            false => select_single_node(&rule, &episode.key, witness),
+        };
         check_gaps(parts, key, candidate, (&rule, &witness))?;
         if let Some(due_ms) = find_entry_wait_ms(parts, &mut candidate.common, &witness) {
             return Err(Stop::WaitUntil(due_ms));
