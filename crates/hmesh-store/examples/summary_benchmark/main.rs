@@ -4,6 +4,7 @@
 //! `cargo run --profile quick -p hmesh-store --example summary_benchmark -- --help`
 
 mod input;
+mod live;
 mod owner;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,10 @@ struct Arguments {
     /// Measures no watches.
     #[arg(long)]
     skip_watches: bool,
+    /// Only measures the CPU time of live changes, after the same load on this many days. `--stride 15
+    /// --hours 0.03` is an owner's share of the dense fleet.
+    #[arg(long)]
+    live_after_days: Option<u8>,
     /// The new owner loads each site this many times, as that many sites.
     #[arg(long, default_value_t = 1)]
     copies: usize,
@@ -173,6 +178,10 @@ fn measure_handoff(
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
     let rules = Arc::new(RuleSet::compile(&hmesh_rules::get_default_sources())?);
+    if let Some(day_count) = arguments.live_after_days {
+        live::measure_live_changes(&arguments, &rules, i64::from(day_count) + 1);
+        return Ok(());
+    }
     let plan = Arc::new(SummaryPlan::new(rules.clone()));
     let mut entries = match &arguments.logs {
         Some(directory) => input::read_logs(directory, &rules)?,
