@@ -48,6 +48,15 @@ impl<T> EntityMap<T> {
         self.entry_count
     }
 
+    /// Iterates in the order of the indexes.
+    pub fn iter_entries(&self) -> impl Iterator<Item = &(CompactBytes, T)> {
+        self.pages.iter().flatten()
+    }
+
+    pub fn into_entries(self) -> impl Iterator<Item = (CompactBytes, T)> {
+        self.pages.into_iter().flatten()
+    }
+
     #[inline]
     pub fn compute_hash(&self, entity: &[u8]) -> MapHash {
         MapHash(self.hasher.hash_one(entity) as u32)

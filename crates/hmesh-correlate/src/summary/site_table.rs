@@ -12,11 +12,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::encoding::{BatchWriter, Period, visit_entries, visit_records};
 use super::plan::{Counter, CounterId, SummaryPlan};
 use super::record::{Change, Content, Entry, Record, Slice, get_day};
 use crate::encoding::count_values;
+use crate::entity_map::EntityMap;
+use crate::evidence::copy_bytes;
+use crate::prefetch::prefetch_slice;
 use crate::{CompactBytes, Fact, PARTITION_BITS, Rule, hash_entity, split_postings};
 
 /// The length from which an exported batch takes no further record.
@@ -27,8 +31,10 @@ const FULL_SEGMENT_BYTES: usize = 256 << 10;
 const MAX_VISITED_RECORDS: usize = 1 << 15;
 /// A longer record is exported in parts, which the owner merges.
 const MAX_EXPORTED_ENTRIES: usize = 16_384;
-/// A slot of a hash map at its average load.
-const RECORD_BYTES: usize = size_of::<(CompactBytes, OpenRecord)>() * 3 / 2;
+/// An entry of an [`EntityMap`] and its buckets, at their average load.
+const RECORD_BYTES: usize = size_of::<(CompactBytes, OpenRecord)>() * 7 / 4;
+/// The cache misses of this many postings overlap.
+const POSTINGS_PER_PREFETCH: usize = 32;
 
 struct OpenRecord {
     record: Record,
@@ -55,7 +61,7 @@ fn get_partition(entity_hash: u64) -> u16 {
 #[derive(Default)]
 struct Day {
     /// By partition.
-    buckets: FxHashMap<u16, FxHashMap<CompactBytes, OpenRecord>>,
+    buckets: FxHashMap<u16, EntityMap<OpenRecord>>,
     generation: u32,
     heap_bytes: usize,
     /// The partition at which the next sealing starts.
@@ -84,13 +90,23 @@ pub enum Sealing {
 }
 
 /// A new state of one entry of a record, for the owners of its partition.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SummaryUpdate {
     /// The partition of the entity.
     pub partition: u16,
     period: Period,
     entity: CompactBytes,
     entry: Entry,
+}
+
+impl Clone for SummaryUpdate {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self {
+            entity: copy_bytes(&self.entity),
+            ..*self
+        }
+    }
 }
 
 impl SummaryUpdate {
@@ -290,8 +306,37 @@ impl SiteTable {
         updates: &mut Vec<SummaryUpdate>,
     ) {
         self.change_count += 1;
-        for (entity_hash, posting) in split_postings(facts) {
-            self.add_posting(get_partition(entity_hash), posting, slots, updates);
+        let mut postings = split_postings(facts).map(|(hash, facts)| (get_partition(hash), facts));
+        loop {
+            let batch = postings.by_ref().take(POSTINGS_PER_PREFETCH);
+            let batch = SmallVec::<[_; POSTINGS_PER_PREFETCH]>::from_iter(batch);
+            if batch.is_empty() {
+                return;
+            }
+            self.prefetch_records(&batch);
+            for (partition, posting) in batch {
+                self.add_posting(partition, posting, slots, updates);
+            }
+        }
+    }
+
+    /// Starts to load the records of `postings`, on the day of the first.
+    fn prefetch_records(&self, postings: &[(u16, &[Fact])]) {
+        let day = get_day(postings[0].1[0].contribution.time_ms);
+        let Some(state) = self.days.get(&day) else {
+            return;
+        };
+        let mut lookups = SmallVec::<[_; POSTINGS_PER_PREFETCH]>::new();
+        for (partition, facts) in postings {
+            if let Some(records) = state.buckets.get(partition) {
+                let hash = records.compute_hash(&facts[0].contribution.key.entity);
+                records.prefetch_bucket(hash);
+                lookups.push((records, hash));
+            }
+        }
+        let found = (lookups.iter()).filter_map(|(records, hash)| records.prefetch_entry(*hash));
+        for open in SmallVec::<[_; POSTINGS_PER_PREFETCH]>::from_iter(found) {
+            prefetch_slice(&open.record.0);
         }
     }
 
@@ -322,21 +367,24 @@ impl SiteTable {
         let state = self.days.entry(day).or_default();
         state.changed_at = self.change_count;
         let (records, mut added_bytes) = (state.buckets.entry(partition).or_default(), 0);
-        let open = match records.get_mut(&key.entity) {
-            Some(open) => {
-                open.is_recent = true;
-                open
+        let hash = records.compute_hash(&key.entity);
+        let index = match records.find_index(hash, &key.entity) {
+            Some(index) => {
+                records[index].1.is_recent = true;
+                index
             }
             None => {
                 added_bytes = measure_slot(&key.entity);
-                records.entry(key.entity.clone()).or_insert(OpenRecord {
+                let open = OpenRecord {
                     record: Record::default(),
                     generation: state.generation.saturating_add(self.first_generation),
                     is_recent: false,
                     publishes_all_events: false,
-                })
+                };
+                records.push_entry(hash, copy_bytes(&key.entity), open)
             }
         };
+        let open = &mut records[index].1;
         let (former_bytes, generation) = (measure_entries(&open.record), open.generation);
         for (contribution, leaf, slot) in counted {
             let counter = &self.plan.counters[leaf.counter];
@@ -357,7 +405,7 @@ impl SiteTable {
                 updates.push(SummaryUpdate {
                     partition,
                     period: Period { day, generation },
-                    entity: key.entity.clone(),
+                    entity: copy_bytes(&key.entity),
                     entry: Entry { content, ..entry },
                 });
             }
@@ -373,9 +421,10 @@ impl SiteTable {
         let partition = get_partition(hash_entity(entity));
         let days = self.days.range_mut(get_day(times.start)..);
         for (_, state) in days.take_while(|(day, _)| **day <= get_day(times.end - 1)) {
-            let bucket = state.buckets.get_mut(&partition);
-            if let Some(open) = bucket.and_then(|records| records.get_mut(entity)) {
-                open.publishes_all_events = true;
+            if let Some(records) = state.buckets.get_mut(&partition)
+                && let Some(index) = records.find_index(records.compute_hash(entity), entity)
+            {
+                records[index].1.publishes_all_events = true;
             }
         }
     }
@@ -403,7 +452,7 @@ impl SiteTable {
             return;
         };
         let mut exporter = Exporter::new(self, counters, batches);
-        for (entity, open) in bucket {
+        for (entity, open) in bucket.iter_entries() {
             let generation = open.generation;
             exporter.put_record(Period { day, generation }, entity, &open.record);
         }
@@ -489,22 +538,21 @@ impl SiteTable {
                 state.next_partition = partition;
                 break;
             }
-            let mut records = state.buckets.remove(&partition).unwrap_or_default();
-            visited_count += records.len();
-            records.retain(|entity, open| {
+            let records = state.buckets.remove(&partition).unwrap_or_default();
+            visited_count += records.count_entries();
+            for (entity, mut open) in records.into_entries() {
                 if std::mem::take(&mut open.is_recent) && sealing == Sealing::Idle {
-                    return true;
+                    let kept = state.buckets.entry(partition).or_default();
+                    kept.push_entry(kept.compute_hash(&entity), entity, open);
+                    continue;
                 }
-                freed_bytes += measure_slot(entity) + measure_entries(&open.record);
+                freed_bytes += measure_slot(&entity) + measure_entries(&open.record);
                 if sealing == Sealing::All {
                     open.record.merge_slices(get_counter);
                 }
                 let generation = open.generation;
-                writer.put_record(Period { day, generation }, entity, &open.record);
-                false
-            });
-            records.shrink_to_fit();
-            (state.buckets).extend((!records.is_empty()).then_some((partition, records)));
+                writer.put_record(Period { day, generation }, &entity, &open.record);
+            }
         }
         state.buckets.shrink_to_fit();
         state.generation += u32::from(freed_bytes > 0);
@@ -524,7 +572,7 @@ impl SiteTable {
             if writer.output.len() >= FULL_SEGMENT_BYTES {
                 return (writer.output, Some(partition));
             }
-            for (entity, open) in &state.buckets[&partition] {
+            for (entity, open) in state.buckets[&partition].iter_entries() {
                 let generation = open.generation;
                 writer.put_record(Period { day, generation }, entity, &open.record);
             }
