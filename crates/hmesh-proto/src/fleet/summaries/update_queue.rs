@@ -13,7 +13,9 @@ const UPDATES_PER_MESSAGE: usize = 1024;
 
 #[derive(Default)]
 pub struct UpdateQueue {
-    /// By the slot of their counter. None is empty.
+    /// All changes, as long as one message takes them.
+    unsorted: Vec<SummaryUpdate>,
+    /// Otherwise by the slot of their counter. None is empty.
     updates: BTreeMap<u32, Vec<SummaryUpdate>>,
     update_count: usize,
 }
@@ -25,8 +27,14 @@ impl UpdateQueue {
 
     /// Queues `update`, and adds to `stale_days` the days of the changes that an overflow drops.
     pub fn push_update(&mut self, update: SummaryUpdate, stale_days: &mut BTreeSet<i32>) {
-        (self.updates.entry(update.get_slot()).or_default()).push(update);
+        self.unsorted.push(update);
         self.update_count += 1;
+        if self.update_count <= UPDATES_PER_MESSAGE && self.updates.is_empty() {
+            return;
+        }
+        for update in self.unsorted.drain(..) {
+            (self.updates.entry(update.get_slot()).or_default()).push(update);
+        }
         if self.update_count > MAX_QUEUED_UPDATES
             && let Some((&slot, _)) = self.updates.iter().max_by_key(|(_, queue)| queue.len())
             && let Some(dropped) = self.updates.remove(&slot)
@@ -38,6 +46,10 @@ impl UpdateQueue {
 
     /// Removes the changes of one message, the newest of each counter first.
     pub fn pop_updates(&mut self) -> Vec<SummaryUpdate> {
+        if self.updates.is_empty() {
+            self.update_count = 0;
+            return std::mem::take(&mut self.unsorted);
+        }
         let share = match self.update_count > UPDATES_PER_MESSAGE {
             true => UPDATES_PER_MESSAGE.div_ceil(self.updates.len()),
             false => usize::MAX,
