@@ -6,6 +6,8 @@
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
+use smallvec::SmallVec;
+
 use crate::{CompactBytes, prefetch_value};
 
 const PAGE_ENTRIES: usize = 1024;
@@ -53,8 +55,32 @@ impl<T> EntityMap<T> {
         self.pages.iter().flatten()
     }
 
-    pub fn into_entries(self) -> impl Iterator<Item = (CompactBytes, T)> {
-        self.pages.into_iter().flatten()
+    /// Removes the entries for which `is_kept` returns false, and frees their memory.
+    pub fn retain_entries(&mut self, mut is_kept: impl FnMut(&CompactBytes, &mut T) -> bool) {
+        let mut removed_count = 0;
+        for page in &mut self.pages {
+            page.retain_mut(|(entity, value)| {
+                let is_kept = is_kept(entity, value);
+                removed_count += usize::from(!is_kept);
+                is_kept
+            });
+        }
+        if removed_count > 0 {
+            for (entity, value) in std::mem::take(self).pages.into_iter().flatten() {
+                self.push_entry(self.compute_hash(&entity), entity, value);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn find_value(&self, entity: &[u8]) -> Option<&T> {
+        Some(&self[self.find_index(self.compute_hash(entity), entity)?].1)
+    }
+
+    #[inline]
+    pub fn find_value_mut(&mut self, entity: &[u8]) -> Option<&mut T> {
+        let index = self.find_index(self.compute_hash(entity), entity)?;
+        Some(&mut self[index].1)
     }
 
     #[inline]
@@ -174,6 +200,26 @@ impl<T> EntityMap<T> {
         }
         entry
     }
+}
+
+/// The cache misses of this many lookups overlap.
+pub(crate) const LOOKUPS_PER_PREFETCH: usize = 32;
+
+/// Starts to load the entry of each entity in its map, and returns their values. Some may be other entities'.
+#[inline]
+pub(crate) fn prefetch_entries<'a, 'b, T>(
+    lookups: impl Iterator<Item = (&'a EntityMap<T>, &'b [u8])>,
+) -> SmallVec<[&'a T; LOOKUPS_PER_PREFETCH]> {
+    let hashes = SmallVec::<[_; LOOKUPS_PER_PREFETCH]>::from_iter(lookups.map(|(map, entity)| {
+        let hash = map.compute_hash(entity);
+        map.prefetch_bucket(hash);
+        (map, hash)
+    }));
+    SmallVec::from_iter(
+        hashes
+            .iter()
+            .filter_map(|(map, hash)| map.prefetch_entry(*hash)),
+    )
 }
 
 impl<T> Index<usize> for EntityMap<T> {

@@ -155,9 +155,9 @@ impl BatchWriter {
 
 /// Visits the period, the entity and the body of each record of `batch`. Returns `None` at the first
 /// malformed one, or when `visit` does.
-pub(super) fn visit_records(
-    mut batch: &[u8],
-    mut visit: impl FnMut(Period, &[u8], &[u8]) -> Option<()>,
+pub(super) fn visit_records<'a>(
+    mut batch: &'a [u8],
+    mut visit: impl FnMut(Period, &'a [u8], &'a [u8]) -> Option<()>,
 ) -> Option<()> {
     let mut period = None;
     while !batch.is_empty() {

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::bound::{Bound, Item, compute_share};
-use super::encoding::{visit_entries, visit_records};
+use super::encoding::{Period, visit_entries, visit_records};
 use super::open_previews::{OpenPreviews, add_default_items};
 use super::plan::{StageBound, SummaryPlan};
 use super::record::{Content, Entry, Record, Slice, get_day};
@@ -19,6 +19,7 @@ use super::record_store::{
     visit_selected,
 };
 use super::totals_cache::{TotalsCache, add_to_totals};
+use crate::entity_map::LOOKUPS_PER_PREFETCH;
 use crate::{CompactBytes, Episode, EvidenceIndex, Key, hash_entity};
 
 /// A queued change takes about 100 bytes, so with this much of the memory limit for each they add a tenth.
@@ -320,29 +321,48 @@ impl FleetTable {
         is_live: bool,
         first_generation: Option<u32>,
     ) -> Option<usize> {
-        let mut record_count = 0;
+        let mut records = Vec::new();
         visit_records(batch, |mut period, entity, body| {
             if let Some(first) = first_generation {
-                period.generation = first.wrapping_add(record_count as u32);
+                period.generation = first.wrapping_add(records.len() as u32);
             }
-            let (change, part) = check_body(&self.plan, (period.day, body), is_live)?;
-            record_count += 1;
-            if let Some(part) = part {
-                self.merge_part(entity, RecordId::new(period, part, feed), body, change);
-                return Some(());
-            }
-            let mut record = Record::default();
-            visit_entries(body, |entry| record.0.push(entry));
-            visit_parts(record, |part, body| {
-                let (change, _) = check_body(&self.plan, (period.day, body), is_live)
-                    .expect("a part of a valid body is valid");
-                self.merge_part(entity, RecordId::new(period, part, feed), body, change);
-            });
+            records.push((period, entity, body));
             Some(())
         })?;
+        for records in records.chunks(LOOKUPS_PER_PREFETCH) {
+            let entities = records.iter().map(|(_, entity, _)| *entity);
+            let entities = SmallVec::<[_; LOOKUPS_PER_PREFETCH]>::from_iter(entities);
+            self.store.prefetch_records(&entities);
+            self.totals_cache.prefetch_totals(&entities);
+            for record in records {
+                self.insert_record(feed, *record, is_live)?;
+            }
+        }
         self.store
-            .spill_records(record_count * VISITS_PER_RECORD, self.first_live_day);
-        Some(record_count)
+            .spill_records(records.len() * VISITS_PER_RECORD, self.first_live_day);
+        Some(records.len())
+    }
+
+    /// Returns `None` if `body` is malformed.
+    fn insert_record(
+        &mut self,
+        feed: FeedId,
+        (period, entity, body): (Period, &[u8], &[u8]),
+        is_live: bool,
+    ) -> Option<()> {
+        let (change, part) = check_body(&self.plan, (period.day, body), is_live)?;
+        if let Some(part) = part {
+            self.merge_part(entity, RecordId::new(period, part, feed), body, change);
+            return Some(());
+        }
+        let mut record = Record::default();
+        visit_entries(body, |entry| record.0.push(entry));
+        visit_parts(record, |part, body| {
+            let (change, _) = check_body(&self.plan, (period.day, body), is_live)
+                .expect("a part of a valid body is valid");
+            self.merge_part(entity, RecordId::new(period, part, feed), body, change);
+        });
+        Some(())
     }
 
     #[inline]

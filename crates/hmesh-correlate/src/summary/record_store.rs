@@ -8,13 +8,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::encoding::{Period, put_body, visit_entries};
 use super::fleet_table::FeedId;
 use super::plan::SummaryPlan;
 use super::record::{DAY_MS, Entry, Record, Slice, get_day};
+use crate::entity_map::{EntityMap, prefetch_entries};
+use crate::prefetch::prefetch_slice;
 use crate::{
     CompactBytes, Direction, EvidenceIndex, PARTITION_BITS, PostedEvent, Posting, Selection,
     Source, Term, TermId, hash_entity,
@@ -24,8 +25,8 @@ use crate::{
 const SHARD_BITS: u32 = 5;
 /// An entry has at most 19 bytes, so these fit the value of a posting.
 const ENTRIES_PER_POSTING: usize = 6;
-/// A slot of a hash map at its average load.
-const ENTITY_BYTES: usize = size_of::<(CompactBytes, EntityRecords)>() * 3 / 2;
+/// An entry of an [`EntityMap`] and its buckets, at their average load.
+const ENTITY_BYTES: usize = size_of::<(CompactBytes, EntityRecords)>() * 7 / 4;
 /// Below this number, the postings of closed feeds are not worth a reload.
 const MIN_RECLAIMED_POSTINGS: u64 = 1 << 22;
 
@@ -80,7 +81,7 @@ impl FeedRecord {
 
 /// Sorted by id.
 type EntityRecords = SmallVec<[FeedRecord; 1]>;
-type Shard = FxHashMap<CompactBytes, EntityRecords>;
+type Shard = EntityMap<EntityRecords>;
 
 pub(super) fn get_shard(entity_hash: u64) -> u16 {
     (entity_hash >> (u64::BITS - PARTITION_BITS - SHARD_BITS)) as u16
@@ -95,11 +96,11 @@ fn measure_list(records: &EntityRecords) -> usize {
 }
 
 fn measure_shard(shard: &Shard) -> usize {
-    let measure_entity = |(entity, records): (_, &EntityRecords)| {
+    let measure_entity = |(entity, records): &(_, EntityRecords)| {
         let bodies = records.iter().map(|record| measure_bytes(&record.body));
         ENTITY_BYTES + measure_bytes(entity) + measure_list(records) + bodies.sum::<usize>()
     };
-    shard.iter().map(measure_entity).sum()
+    shard.iter_entries().map(measure_entity).sum()
 }
 
 pub(super) fn iter_levels(levels: PartLevels) -> impl Iterator<Item = u32> {
@@ -110,7 +111,11 @@ pub(super) fn iter_levels(levels: PartLevels) -> impl Iterator<Item = u32> {
 fn merge_body(records: &mut EntityRecords, id: RecordId, body: &[u8]) -> isize {
     match records.binary_search_by_key(&id, |record| record.id) {
         Ok(index) => {
-            let (stored, mut record) = (&mut records[index], Record::default());
+            let stored = &mut records[index];
+            // Most entries take two bytes or more.
+            let mut record = Record(SmallVec::with_capacity(
+                (stored.body.len() + body.len()) / 2,
+            ));
             stored.decode_into(&mut record);
             visit_entries(body, |entry| record.0.push(entry));
             record.normalize_entries();
@@ -337,6 +342,15 @@ impl RecordStore {
         }
     }
 
+    /// Starts to load the lists of records of `entities`.
+    pub fn prefetch_records(&self, entities: &[&[u8]]) {
+        let find_shard = |entity| self.shards.get(&get_shard(hash_entity(entity)));
+        let lookups = (entities.iter()).filter_map(|&entity| Some((find_shard(entity)?, entity)));
+        for records in prefetch_entries(lookups) {
+            prefetch_slice(records);
+        }
+    }
+
     /// Merges a checked `body`, unless `entity` is in another partition. Returns whether it has.
     #[inline]
     pub fn merge_record(&mut self, entity: &CompactBytes, id: RecordId, body: &[u8]) -> bool {
@@ -345,14 +359,13 @@ impl RecordStore {
             return false;
         }
         let shard = self.shards.entry(shard).or_default();
-        let records = match shard.get_mut(entity) {
-            Some(records) => records,
-            None => {
-                let entity = CompactBytes::from_slice(entity);
-                self.heap_bytes += ENTITY_BYTES + measure_bytes(&entity);
-                shard.entry(entity).or_default()
-            }
-        };
+        let hash = shard.compute_hash(entity);
+        let index = shard.find_index(hash, entity).unwrap_or_else(|| {
+            let entity = CompactBytes::from_slice(entity);
+            self.heap_bytes += ENTITY_BYTES + measure_bytes(&entity);
+            shard.push_entry(hash, entity, EntityRecords::new())
+        });
+        let records = &mut shard[index].1;
         self.heap_bytes = (self.heap_bytes).saturating_add_signed(merge_body(records, id, body));
         true
     }
@@ -365,7 +378,7 @@ impl RecordStore {
     ) -> Cow<'_, [FeedRecord]> {
         let shard = self.shards.get(&get_shard(hash_entity(entity)));
         let resident =
-            (shard.and_then(|shard| shard.get(entity))).map_or(&[][..], |list| &list[..]);
+            (shard.and_then(|shard| shard.find_value(entity))).map_or(&[][..], |list| &list[..]);
         let days = get_day(times.start)..=get_day(times.end - 1);
         let Some(spill) =
             (self.spill.as_mut()).filter(|spill| spill.days.range(days).next().is_some())
@@ -394,7 +407,7 @@ impl RecordStore {
     pub fn iter_entities(&self, partition: u16) -> impl Iterator<Item = (&[u8], &[FeedRecord])> {
         (self.shards.range(partition << SHARD_BITS..))
             .take_while(move |(shard, _)| *shard >> SHARD_BITS == partition)
-            .flat_map(|(_, entities)| entities)
+            .flat_map(|(_, entities)| entities.iter_entries())
             .map(|(entity, records)| (&entity[..], &records[..]))
     }
 
@@ -405,8 +418,12 @@ impl RecordStore {
         (times, level): (&Range<i64>, u32),
     ) -> BTreeSet<CompactBytes> {
         const SHIFT: u32 = u64::BITS - PARTITION_BITS - SHARD_BITS;
-        let resident = self.shards.get(&shard).into_iter().flat_map(Shard::keys);
-        let mut entities = BTreeSet::from_iter(resident.cloned());
+        let resident = self
+            .shards
+            .get(&shard)
+            .into_iter()
+            .flat_map(Shard::iter_entries);
+        let mut entities = BTreeSet::from_iter(resident.map(|(entity, _)| entity.clone()));
         if let Some(spill) = &mut self.spill
             && self.partitions.contains(&(shard >> SHARD_BITS))
         {
@@ -428,7 +445,7 @@ impl RecordStore {
     ) -> Option<u16> {
         let (&number, shard) = shards.range_mut(first..).next()?;
         *heap_bytes -= measure_shard(shard);
-        shard.retain(|entity, records| {
+        shard.retain_entries(|entity, records| {
             let former_count = records.len();
             update(entity, records);
             if records.len() < former_count {
@@ -436,9 +453,8 @@ impl RecordStore {
             }
             !records.is_empty()
         });
-        shard.shrink_to_fit();
         *heap_bytes += measure_shard(shard);
-        if shard.is_empty() {
+        if shard.count_entries() == 0 {
             shards.remove(&number);
         }
         Some(number)
@@ -539,7 +555,7 @@ impl RecordStore {
 
     /// Returns the number of records in memory. It reads all entities.
     pub fn count_records(&self) -> usize {
-        let lists = self.shards.values().flat_map(Shard::values);
-        lists.map(|records| records.len()).sum()
+        let lists = self.shards.values().flat_map(Shard::iter_entries);
+        lists.map(|(_, records)| records.len()).sum()
     }
 }

@@ -18,7 +18,7 @@ use super::encoding::{BatchWriter, Period, visit_entries, visit_records};
 use super::plan::{Counter, CounterId, SummaryPlan};
 use super::record::{Change, Content, Entry, Record, Slice, get_day};
 use crate::encoding::count_values;
-use crate::entity_map::EntityMap;
+use crate::entity_map::{EntityMap, LOOKUPS_PER_PREFETCH, prefetch_entries};
 use crate::evidence::copy_bytes;
 use crate::prefetch::prefetch_slice;
 use crate::{CompactBytes, Fact, PARTITION_BITS, Rule, hash_entity, split_postings};
@@ -33,8 +33,6 @@ const MAX_VISITED_RECORDS: usize = 1 << 15;
 const MAX_EXPORTED_ENTRIES: usize = 16_384;
 /// An entry of an [`EntityMap`] and its buckets, at their average load.
 const RECORD_BYTES: usize = size_of::<(CompactBytes, OpenRecord)>() * 7 / 4;
-/// The cache misses of this many postings overlap.
-const POSTINGS_PER_PREFETCH: usize = 32;
 
 struct OpenRecord {
     record: Record,
@@ -308,8 +306,8 @@ impl SiteTable {
         self.change_count += 1;
         let mut postings = split_postings(facts).map(|(hash, facts)| (get_partition(hash), facts));
         loop {
-            let batch = postings.by_ref().take(POSTINGS_PER_PREFETCH);
-            let batch = SmallVec::<[_; POSTINGS_PER_PREFETCH]>::from_iter(batch);
+            let batch = postings.by_ref().take(LOOKUPS_PER_PREFETCH);
+            let batch = SmallVec::<[_; LOOKUPS_PER_PREFETCH]>::from_iter(batch);
             if batch.is_empty() {
                 return;
             }
@@ -326,16 +324,13 @@ impl SiteTable {
         let Some(state) = self.days.get(&day) else {
             return;
         };
-        let mut lookups = SmallVec::<[_; POSTINGS_PER_PREFETCH]>::new();
-        for (partition, facts) in postings {
-            if let Some(records) = state.buckets.get(partition) {
-                let hash = records.compute_hash(&facts[0].contribution.key.entity);
-                records.prefetch_bucket(hash);
-                lookups.push((records, hash));
-            }
-        }
-        let found = (lookups.iter()).filter_map(|(records, hash)| records.prefetch_entry(*hash));
-        for open in SmallVec::<[_; POSTINGS_PER_PREFETCH]>::from_iter(found) {
+        let lookups = postings.iter().filter_map(|(partition, facts)| {
+            Some((
+                state.buckets.get(partition)?,
+                &facts[0].contribution.key.entity[..],
+            ))
+        });
+        for open in prefetch_entries(lookups) {
             prefetch_slice(&open.record.0);
         }
     }
@@ -421,10 +416,9 @@ impl SiteTable {
         let partition = get_partition(hash_entity(entity));
         let days = self.days.range_mut(get_day(times.start)..);
         for (_, state) in days.take_while(|(day, _)| **day <= get_day(times.end - 1)) {
-            if let Some(records) = state.buckets.get_mut(&partition)
-                && let Some(index) = records.find_index(records.compute_hash(entity), entity)
-            {
-                records[index].1.publishes_all_events = true;
+            let bucket = state.buckets.get_mut(&partition);
+            if let Some(open) = bucket.and_then(|records| records.find_value_mut(entity)) {
+                open.publishes_all_events = true;
             }
         }
     }
@@ -538,21 +532,21 @@ impl SiteTable {
                 state.next_partition = partition;
                 break;
             }
-            let records = state.buckets.remove(&partition).unwrap_or_default();
+            let mut records = state.buckets.remove(&partition).unwrap_or_default();
             visited_count += records.count_entries();
-            for (entity, mut open) in records.into_entries() {
+            records.retain_entries(|entity, open| {
                 if std::mem::take(&mut open.is_recent) && sealing == Sealing::Idle {
-                    let kept = state.buckets.entry(partition).or_default();
-                    kept.push_entry(kept.compute_hash(&entity), entity, open);
-                    continue;
+                    return true;
                 }
-                freed_bytes += measure_slot(&entity) + measure_entries(&open.record);
+                freed_bytes += measure_slot(entity) + measure_entries(&open.record);
                 if sealing == Sealing::All {
                     open.record.merge_slices(get_counter);
                 }
                 let generation = open.generation;
-                writer.put_record(Period { day, generation }, &entity, &open.record);
-            }
+                writer.put_record(Period { day, generation }, entity, &open.record);
+                false
+            });
+            (state.buckets).extend((records.count_entries() > 0).then_some((partition, records)));
         }
         state.buckets.shrink_to_fit();
         state.generation += u32::from(freed_bytes > 0);

@@ -5,11 +5,14 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-
 use super::encoding::visit_entries;
 use super::record::{DAY_MS, Entry, get_day};
 use crate::CompactBytes;
+use crate::entity_map::{EntityMap, prefetch_entries};
+use crate::prefetch::prefetch_slice;
+
+/// A longer entity would exceed the memory that [`TotalsCache::max_entity_count`] stands for.
+const MAX_CACHED_ENTITY_BYTES: usize = 256;
 
 /// For each counter that has a cell, the sum of its amounts and its number of values.
 pub(super) type Totals = [Option<f64>];
@@ -46,7 +49,7 @@ fn get_days(times: &Range<i64>) -> Range<i32> {
 }
 
 pub(super) struct TotalsCache {
-    entities: FxHashMap<CompactBytes, CachedTotals>,
+    entities: EntityMap<CachedTotals>,
     /// The cache is emptied at this size.
     pub max_entity_count: usize,
 }
@@ -54,15 +57,22 @@ pub(super) struct TotalsCache {
 impl TotalsCache {
     pub fn new(max_entity_count: usize) -> Self {
         Self {
-            entities: FxHashMap::default(),
+            entities: EntityMap::default(),
             max_entity_count,
+        }
+    }
+
+    /// Starts to load the totals of `entities`.
+    pub fn prefetch_totals(&self, entities: &[&[u8]]) {
+        for cached in prefetch_entries(entities.iter().map(|entity| (&self.entities, *entity))) {
+            prefetch_slice(&cached.totals);
         }
     }
 
     /// Returns the totals of `entity` if they cover `times`.
     pub fn find_totals(&self, entity: &CompactBytes, times: &Range<i64>) -> Option<&CachedTotals> {
         let days = get_days(times);
-        (self.entities.get(entity))
+        (self.entities.find_value(entity))
             .filter(|cached| cached.days.start <= days.start && days.end <= cached.days.end)
     }
 
@@ -73,8 +83,8 @@ impl TotalsCache {
         (times, last_day): (&Range<i64>, i32),
         totals: &Totals,
     ) {
-        if self.entities.len() >= self.max_entity_count {
-            self.entities.clear();
+        if entity.len() > MAX_CACHED_ENTITY_BYTES {
+            return;
         }
         let totals = (0..).zip(totals);
         let cached = CachedTotals {
@@ -84,17 +94,20 @@ impl TotalsCache {
                 totals.filter_map(|(counter, total)| Some((counter, (*total)?))),
             ),
         };
-        // A long entity would exceed the memory that the count stands for.
-        if entity.len() <= 256 {
-            self.entities.insert(entity.clone(), cached);
+        if let Some(former) = self.entities.find_value_mut(entity) {
+            return *former = cached;
         }
+        if self.entities.count_entries() >= self.max_entity_count {
+            self.entities = EntityMap::default();
+        }
+        (self.entities).push_entry(self.entities.compute_hash(entity), entity.clone(), cached);
     }
 
     /// Adds a checked `body` of `day`. Its amounts replace earlier states, which stay counted until the
     /// next [`Self::store_totals`].
     pub fn add_body(&mut self, entity: &CompactBytes, day: i32, body: &[u8]) {
         let Some(cached) =
-            (self.entities.get_mut(entity)).filter(|cached| cached.days.contains(&day))
+            (self.entities.find_value_mut(entity)).filter(|cached| cached.days.contains(&day))
         else {
             return;
         };
