@@ -87,7 +87,7 @@ pub fn hash_entity(entity: &[u8]) -> u64 {
 }
 
 /// What one event adds to one key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Contribution {
     /// The rule and entity.
     pub key: Key,
@@ -101,6 +101,17 @@ pub struct Contribution {
     pub value: CompactBytes,
     /// Describes this copy, and is no part of the event's identity.
     pub provenance: crate::Provenance,
+}
+
+impl Clone for Contribution {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self {
+            key: self.key.clone(),
+            value: copy_bytes(&self.value),
+            ..*self
+        }
+    }
 }
 
 /// Names an event among those of one key. All its copies have the same id, and so do equal lines of
