@@ -195,6 +195,16 @@ pub(crate) fn decode_tokens(value: &[u8]) -> impl Iterator<Item = u128> {
     decode_sequence(value)
 }
 
+/// Returns the number of [`decode_tokens`].
+#[inline]
+pub(crate) fn count_tokens(value: &[u8]) -> usize {
+    // In so few bytes, no varint overflows.
+    match value.len() <= u128::BITS as usize / 7 {
+        true => value.iter().filter(|byte| **byte < 0x80).count(),
+        false => decode_tokens(value).count(),
+    }
+}
+
 /// Returns the token at `index`, or 0 if there is none.
 #[inline]
 pub(crate) fn get_token(value: &[u8], index: Option<usize>) -> u128 {

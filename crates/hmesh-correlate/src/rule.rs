@@ -202,20 +202,7 @@ impl Rule {
     /// listed rule and counted value supply together, from 0 to 1.
     pub fn get_share_limit(&self, contribution: &Contribution) -> f64 {
         let plan = &*self.plan;
-        let Some(leaf) = plan.find_leaf(contribution) else {
-            return 0.0;
-        };
-        let shares = plan.leaves[leaf].path.iter().map(|edge| {
-            let stage = &plan.stages[edge.stage];
-            let units = match stage.kind {
-                CorrelationKind::ValueCount | CorrelationKind::Temporal => {
-                    plan.get_units(edge, &contribution.value)
-                }
-                _ => stage.get_cap_units(edge.input),
-            };
-            (units as f64 / stage.required_units.max(1) as f64).min(1.0)
-        });
-        shares.product()
+        (plan.find_leaf(contribution)).map_or(0.0, |leaf| plan.leaf_digests[leaf].share_limit)
     }
 
     /// Returns the score if `facts` alone prove an episode of `key` at `time_ms`: one of them has

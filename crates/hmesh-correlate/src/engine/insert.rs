@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::bounds::Assessment;
 use super::layout::{FULL_SHARE, Increment};
+use super::record::MAX_STRENGTH;
 use super::{Engine, get_windows};
 use crate::{Extent, Fact, split_postings};
 
@@ -108,6 +109,10 @@ impl Engine {
                     .map(|item| (item.slot, &self.bounds[item.slot].layout, item.increment)),
             );
         });
+        // An index-only engine needs a bound only for the record's strength.
+        if self.is_index_only && self.entities.get_entry(index).1.strength == MAX_STRENGTH {
+            return;
+        }
         for item in &counted {
             self.evaluate_fact(item, entity_hash, index, evaluation);
         }
@@ -163,7 +168,7 @@ impl Engine {
             return None;
         }
         let bound = bounds.compute_bound((slot, record), entity_hash, (time_ms, increment.slice));
-        let strength = bound.share.min(FULL_SHARE) / (FULL_SHARE / 16);
+        let strength = bound.share.min(FULL_SHARE) / (FULL_SHARE / u64::from(MAX_STRENGTH));
         record.strength = record.strength.max(strength as u8);
         if bound.assessment == Assessment::Impossible || self.is_index_only {
             return None;

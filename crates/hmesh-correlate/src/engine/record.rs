@@ -17,6 +17,8 @@ const DECIDED_CHANNEL: usize = (1 << CHANNEL_BITS) - 1;
 /// The number of counts in a cell. The last also has all older slices.
 const SLICES_PER_CELL: u32 = 8;
 const WINDOWS_PER_CELL: i64 = u32::BITS as i64;
+/// The [`Record::strength`] of a bound that has reached its threshold.
+pub(super) const MAX_STRENGTH: u8 = 16;
 
 /// One of three things, by its channel:
 ///
@@ -157,7 +159,7 @@ pub(super) struct Record {
     pub unevicted_slots: IndexSet,
     /// The low bits of the engine's insert count at the last use.
     pub last_use: u32,
-    /// The highest bound so far, in sixteenths of its threshold, up to 16.
+    /// The highest bound so far, in sixteenths of its threshold, up to [`MAX_STRENGTH`].
     pub strength: u8,
 }
 

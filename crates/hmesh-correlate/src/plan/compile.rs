@@ -96,6 +96,8 @@ impl Plan {
         for leaf in &mut plan.leaves {
             leaf.is_verbatim = !has_amounts && crate::verbatim::is_verbatim_leaf(leaf);
         }
+        plan.leaf_digests =
+            Vec::from_iter(plan.leaves.iter().map(|leaf| plan.build_leaf_digest(leaf)));
         let mut groups = plan.leaves.chunk_by(|left, right| left.id == right.id);
         match groups.find(|leaves| leaves.len() > 1 || leaves[0].id >= crate::MARK_RULE) {
             Some(leaves) => Err(PlanError::HashCollision(leaves[0].detection_name.clone())),

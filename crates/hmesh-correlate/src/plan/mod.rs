@@ -10,7 +10,7 @@ pub(crate) use self::compile::{compute_sufficient_units, hash_semantics};
 use crate::Contribution;
 use crate::decay::HalfLife;
 use crate::decimal::Decimal;
-use crate::encoding::{decode_tokens, get_token};
+use crate::encoding::{count_tokens, get_token};
 
 /// One summed value saturates here, which is above every threshold and leaves room for `2^32` events.
 const MAX_AMOUNT_UNITS: u128 = 1 << 95;
@@ -104,6 +104,15 @@ impl Leaf {
     }
 }
 
+/// What each fact needs of its leaf. Those of a rule fit a few cache lines.
+#[derive(Debug)]
+pub(crate) struct LeafDigest {
+    id: u32,
+    token_count: u32,
+    /// The result of [`crate::Rule::get_share_limit`].
+    pub share_limit: f64,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Edge {
     pub stage: usize,
@@ -134,6 +143,8 @@ pub(crate) struct Plan {
     pub stages: Vec<Stage>,
     /// Sorted by id.
     pub leaves: Vec<Leaf>,
+    /// One for each of `leaves`.
+    pub leaf_digests: Vec<LeafDigest>,
     /// The results of [`Plan::compute_significance`] that do not depend on the value, by leaf id.
     pub fixed_significances: rustc_hash::FxHashMap<u32, f64>,
     /// As in release 0.1, every match of a nested group counts, and takes no event from another step.
@@ -177,15 +188,30 @@ impl Plan {
     /// Returns the index of the leaf that `contribution` belongs to, if it is well-formed.
     #[inline]
     pub fn find_leaf(&self, contribution: &Contribution) -> Option<usize> {
-        let index = self
-            .leaves
+        let index = (self.leaf_digests)
             .binary_search_by_key(&contribution.matched_rule, |leaf| leaf.id)
             .ok()?;
-        let has_tokens = match self.leaves[index].tokens.len() {
+        let has_tokens = match self.leaf_digests[index].token_count {
             0 => true,
-            token_count => decode_tokens(&contribution.value).count() == token_count,
+            token_count => count_tokens(&contribution.value) == token_count as usize,
         };
         (has_tokens && contribution.is_within_limits()).then_some(index)
+    }
+
+    fn build_leaf_digest(&self, leaf: &Leaf) -> LeafDigest {
+        let shares = leaf.path.iter().map(|edge| {
+            let stage = &self.stages[edge.stage];
+            let units = match stage.kind {
+                Kind::ValueCount | Kind::Temporal => 1,
+                _ => stage.get_cap_units(edge.input),
+            };
+            (units as f64 / stage.required_units.max(1) as f64).min(1.0)
+        });
+        LeafDigest {
+            id: leaf.id,
+            token_count: leaf.tokens.len() as u32,
+            share_limit: shares.product(),
+        }
     }
 
     /// Returns the units that a contribution with `value` adds to the stage of `edge`.

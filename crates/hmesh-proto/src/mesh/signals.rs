@@ -171,23 +171,19 @@ impl Mesh {
                 && (self.context.membership.is_in_core()
                     || is_vessel_node(&self.context.identity)
                     || self.feed_server.has_feeds());
-            let mut highest_urgency = Urgency::Routine;
-            for fact in &facts[pending_count..] {
-                let urgency = match may_be_urgent {
-                    true => self
-                        .replicator
-                        .classify_fact(&self.context, fact, &mut class),
-                    false => Urgency::Routine,
-                };
-                highest_urgency = highest_urgency.max(urgency);
+            let (site, new_facts) = (change.chunk.log.site, &facts[pending_count..]);
+            if may_be_urgent {
+                (self.replicator).classify_facts(&self.context, site, new_facts, &mut class);
+            }
+            for fact in new_facts {
                 (self.replicas.late_arrivals).record_arrival(fact, priority, self.context.unix_ms);
             }
             self.feed_server.feed_facts(
                 &mut self.context,
                 change.chunk.log,
-                &facts[pending_count..],
+                new_facts,
                 priority,
-                highest_urgency,
+                class.fleet_urgency,
             );
             self.context.logs.pending_facts = facts;
             if class.fleet_urgency == Urgency::Urgent && is_vessel_node(&self.context.identity) {

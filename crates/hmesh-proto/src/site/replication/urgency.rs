@@ -110,11 +110,21 @@ impl UrgencyFilter {
         }
         let window = contribution.time_ms.div_euclid(rule.timespan_ms());
         let key = (source.site, contribution.key.get_hash(), window);
-        let term = self.find_total((key, contribution.matched_rule, &contribution.value));
+        let [newer, older] = &mut self.totals;
+        if newer.len() >= MAX_TRACKED_SHARES {
+            std::mem::swap(newer, older);
+            newer.clear();
+        }
+        let key_total = *self.find_total(key, true);
+        if key_total.share >= HOT_KEY_SHARE && key_total.sole_origin == 0 {
+            return Relevance::Low;
+        }
+        let term_subject = (key, contribution.matched_rule, &contribution.value);
+        let term = self.find_total(term_subject, key_total.share > 0.0);
         let gain =
             (rule.get_share_limit(contribution) as f32 - term.share).clamp(0.0, share as f32);
         term.share += gain;
-        let total = self.find_total(key);
+        let total = self.find_total(key, false);
         let origin = source.node as u32 | 1;
         let is_second_origin = total.sole_origin != 0 && total.sole_origin != origin;
         let is_raised = gain > f32::EPSILON && total.share < HOT_KEY_SHARE;
@@ -162,13 +172,14 @@ impl UrgencyFilter {
         });
     }
 
-    fn find_total(&mut self, subject: impl Hash) -> &mut Total {
+    /// Returns the total of `subject` in the newer generation. With `may_be_older`, it starts from that in the older one.
+    fn find_total(&mut self, subject: impl Hash, may_be_older: bool) -> &mut Total {
         let [newer, older] = &mut self.totals;
-        if newer.len() >= MAX_TRACKED_SHARES {
-            *older = std::mem::take(newer);
-        }
         let hash = FxBuildHasher.hash_one(subject);
-        (newer.entry(hash)).or_insert_with(|| older.get(&hash).copied().unwrap_or_default())
+        newer.entry(hash).or_insert_with(|| {
+            let former = may_be_older.then(|| older.get(&hash)).flatten();
+            former.copied().unwrap_or_default()
+        })
     }
 
     fn is_within_rate(&mut self, subject_hash: u64, rate: Rate, clock_ms: i64) -> bool {

@@ -198,31 +198,44 @@ fn send_batch(
 }
 
 impl Replicator {
-    /// Raises the urgencies in `class` if the live `fact` is urgent. Returns its urgency for other sites.
-    pub fn classify_fact(
+    /// Raises the urgencies in `class` if one of the live `facts` of `site` is urgent.
+    pub fn classify_facts(
+        &mut self,
+        context: &Context,
+        site: SiteId,
+        facts: &[Fact],
+        class: &mut ChangeClass,
+    ) {
+        let is_from_vessel = context.directory.is_vessel(site);
+        for fact in facts {
+            self.classify_fact(context, fact, is_from_vessel, class);
+        }
+    }
+
+    fn classify_fact(
         &mut self,
         context: &Context,
         fact: &Fact,
+        is_from_vessel: bool,
         class: &mut ChangeClass,
-    ) -> Urgency {
+    ) {
         let key = &fact.contribution.key;
-        let is_from_vessel = context.directory.is_vessel(SiteId(fact.source.site));
         let Some(rule) = context.rules.get_rule(key.rule) else {
-            return Urgency::Routine;
+            return;
         };
         let relevance =
             (self.urgency_filter).rank_fact(rule, fact, is_from_vessel, context.clock_ms);
         if relevance == Relevance::Low {
-            return Urgency::Routine;
+            return;
         }
         let is_site_local = rule.is_site_local_key(key);
         class.has_ranked_fact |= !is_site_local;
         if relevance == Relevance::Ranked {
-            return Urgency::Routine;
+            return;
         }
         class.site_urgency = Urgency::Urgent;
         if is_site_local {
-            return Urgency::Routine;
+            return;
         }
         class.fleet_urgency = Urgency::Urgent;
         for ((_, connection), outbound) in self
@@ -239,7 +252,6 @@ impl Replicator {
                     .push(fact.contribution.clone());
             }
         }
-        Urgency::Urgent
     }
 
     /// Sends what has become urgent since the last call.
