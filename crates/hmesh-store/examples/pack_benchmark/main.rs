@@ -61,15 +61,24 @@ struct Arguments {
     seed: u64,
 }
 
-/// Adds the CPU time of `operation` to `total_ns`. Other processes do not count.
-fn measure_cpu<T>(total_ns: &mut i64, operation: impl FnOnce() -> T) -> T {
+/// The CPU time of some calls.
+#[derive(Clone, Copy, Default)]
+struct CpuTime {
+    total_ns: i64,
+    longest_ns: i64,
+}
+
+/// Adds the CPU time of `operation` to `cpu_time`. Other processes do not count.
+fn measure_cpu<T>(cpu_time: &mut CpuTime, operation: impl FnOnce() -> T) -> T {
     let read_ns = || {
         let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
         time.tv_sec * 1_000_000_000 + time.tv_nsec
     };
     let start_ns = read_ns();
     let result = operation();
-    *total_ns += read_ns() - start_ns;
+    let duration_ns = read_ns() - start_ns;
+    cpu_time.total_ns += duration_ns;
+    cpu_time.longest_ns = cpu_time.longest_ns.max(duration_ns);
     result
 }
 
@@ -77,7 +86,7 @@ fn measure_cpu<T>(total_ns: &mut i64, operation: impl FnOnce() -> T) -> T {
 #[derive(Clone, Copy, Default)]
 struct Totals {
     /// The CPU time of deriving, inserting, searching and background work.
-    cpu_ns: [i64; 4],
+    cpu_times: [CpuTime; 4],
     line_count: u64,
     read_count: u64,
     candidate_count: u64,
@@ -88,8 +97,11 @@ impl Totals {
     /// Prints the cost of the lines since `earlier`.
     fn print_row(&self, label: &str, earlier: &Self, statistics: &Statistics) {
         let line_count = (self.line_count - earlier.line_count) as f64;
-        let [derive, insert, search, background] = [0, 1, 2, 3]
-            .map(|index| (self.cpu_ns[index] - earlier.cpu_ns[index]) as f64 / 1e3 / line_count);
+        let [derive, insert, search, background] = [0, 1, 2, 3].map(|index| {
+            (self.cpu_times[index].total_ns - earlier.cpu_times[index].total_ns) as f64
+                / 1e3
+                / line_count
+        });
         println!(
             "{label:>9} {derive:7.2} {insert:7.2} {search:7.2} {background:10.2} {:7.2} {:7.2} {:10} {:8} {:9} {:7}",
             derive + insert + search + background,
@@ -159,19 +171,19 @@ fn print_point_reads(engine: &mut Engine, rules: &RuleSet, entity_count: u32) {
         ("a rare", entity_count / 2),
         ("an absent", 2 * entity_count),
     ] {
-        let (mut cpu_ns, mut fact_count) = (0, 0);
+        let (mut cpu_time, mut fact_count) = (CpuTime::default(), 0);
         let keys = Vec::from_iter((first_rank..first_rank + READ_COUNT).map(|rank| {
             let address = workload::get_address(rank).to_string();
             rule.build_key(&[&address]).expect("one group-by field")
         }));
-        measure_cpu(&mut cpu_ns, || {
+        measure_cpu(&mut cpu_time, || {
             for key in &keys {
                 fact_count += engine.load_facts(key, VALID_TIMES_MS, usize::MAX).len();
             }
         });
         println!(
             "reading {label} address: {:.1} µs for {:.1} facts",
-            cpu_ns as f64 / 1e3 / f64::from(READ_COUNT),
+            cpu_time.total_ns as f64 / 1e3 / f64::from(READ_COUNT),
             fact_count as f64 / f64::from(READ_COUNT),
         );
     }
@@ -229,21 +241,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 checker.record_line(&line, &entry.0);
                 entries.push(entry);
             }
-            let [derive_ns, insert_ns, search_ns, background_ns] = &mut totals.cpu_ns;
-            measure_cpu(derive_ns, || {
+            let [derive_time, insert_time, search_time, background_time] = &mut totals.cpu_times;
+            measure_cpu(derive_time, || {
                 facts.clear();
                 for (observation, origin) in &entries {
                     rules.derive_facts(observation, origin, &mut facts)
                 }
             });
-            measure_cpu(insert_ns, || engine.insert_facts(&facts));
-            measure_cpu(search_ns, || decider.decide_candidates(&mut engine));
+            measure_cpu(insert_time, || engine.insert_facts(&facts));
+            measure_cpu(search_time, || decider.decide_candidates(&mut engine));
             if is_commit_due {
-                measure_cpu(background_ns, || engine.commit(Vec::new()));
+                measure_cpu(background_time, || engine.commit(Vec::new()));
             }
             while engine.has_work() {
-                measure_cpu(background_ns, || engine.run_work());
-                measure_cpu(search_ns, || decider.decide_candidates(&mut engine));
+                measure_cpu(background_time, || engine.run_work());
+                measure_cpu(search_time, || decider.decide_candidates(&mut engine));
             }
         }
         let statistics = engine.get_statistics();
@@ -254,17 +266,21 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         start_hours = end_hours;
     }
     totals.print_row("all", &Totals::default(), &engine.get_statistics());
+    let [_, insert, search, background] = totals.cpu_times.map(|time| time.longest_ns as f64 / 1e6);
+    println!(
+        "longest call: {insert:.1} ms to insert a batch, {search:.1} ms for its searches, {background:.1} ms in the background"
+    );
     decider.print_searches(&rules);
     finish_commit(&mut engine, &*file_system);
     drop(engine);
-    let mut open_ns = 0;
-    let mut engine = measure_cpu(&mut open_ns, open_engine);
+    let mut open_time = CpuTime::default();
+    let mut engine = measure_cpu(&mut open_time, open_engine);
     let disk_bytes = engine.get_disk_bytes() as f64;
     println!(
         "{:.1} bytes of index for each line, in {} files; opening it takes {} ms",
         disk_bytes / line_count as f64,
         file_system.list_files("index-")?.len(),
-        open_ns / 1_000_000,
+        open_time.total_ns / 1_000_000,
     );
     print_point_reads(&mut engine, &rules, arguments.entities);
     let [expected_count, missed_count, false_count] = checker.compare_episodes(&decider.decided);
