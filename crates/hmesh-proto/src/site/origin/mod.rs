@@ -87,10 +87,10 @@ impl Origin {
             FxHashSet::with_capacity_and_hasher(observations.len(), Default::default());
         for observation in observations {
             let entry = encode_observation(observation);
-            let hash = self.repeat_filter.hash_entry(&entry);
+            let key = self.repeat_filter.compute_key(&entry);
             // A repeat waits for the next sync too, which stores its first copy again.
-            if hashes.insert(hash)
-                && !(self.repeat_filter.find_chunk(hash))
+            if hashes.insert(key.hash)
+                && !(self.repeat_filter.find_chunk(key))
                     .is_some_and(|chunk| context.logs.rewrite_entry(chunk, &entry))
             {
                 let admission = (self.thinner).offer_observation(observation, context.clock_ms);
@@ -116,14 +116,15 @@ impl Origin {
     /// Appends `entries` to the log of `stream`, and records their chunks in the repeat filter.
     fn log_entries(&mut self, context: &mut Context, stream: Stream, entries: Vec<Vec<u8>>) {
         let filter = &mut self.repeat_filter;
-        let hashes = Vec::from_iter(entries.iter().map(|entry| filter.hash_entry(entry)));
+        let keys = Vec::from_iter(entries.iter().map(|entry| filter.compute_key(entry)));
         let withheld = entries.iter().filter(|_| stream == Stream::Withheld);
         let times_ms = Vec::from_iter(withheld.map(|entry| get_event_time(entry).unwrap_or(0)));
         let site = context.identity.site;
         context.append_entries(site, stream, entries);
         if let Some(Position { log, sequence: end }) = context.get_log_end(site, stream) {
-            for (sequence, hash) in (end.saturating_sub(hashes.len() as u64)..).zip(hashes) {
-                filter.insert(hash, Position { log, sequence }.get_chunk());
+            for (sequence, key) in (end.saturating_sub(keys.len() as u64)..).zip(keys) {
+                let chunk = Position { log, sequence }.get_chunk();
+                filter.insert(key, chunk, context.clock_ms);
             }
             for (sequence, time_ms) in (0..end).rev().zip(times_ms.into_iter().rev()) {
                 (self.withheld_times).record_entry(Position { log, sequence }, time_ms);
