@@ -75,6 +75,18 @@ fn is_within_range_limit(coverage: &Coverage, positions: &Coverage) -> bool {
     coverage.iter().chain(positions.iter()).count() <= MAX_PEER_RANGES
 }
 
+/// Logs the start of the subscription `key` for `purpose`, or its end, at the dialling end.
+fn log_subscription(context: &Context, key: SubscriptionKey, purpose: Option<Purpose>) {
+    if is_dialled(key.1) {
+        tracing::debug!(
+            site = (context.directory.sites.get(&key.0)).map(|site| &site.config.name),
+            peer = context.links.get_peer(key.1).map(|peer| &peer.name),
+            ?purpose,
+            "a subscription changes"
+        );
+    }
+}
+
 impl Purpose {
     /// Whether `stream` flows toward the dialling end (`to_dialler`) or away from it.
     pub fn carries_stream(self, stream: Stream, to_dialler: bool) -> bool {
@@ -248,6 +260,7 @@ impl Replicator {
             purpose.carries_stream(log.stream, is_dialled(connection))
                 && leaf.is_none_or(|leaf| leaf.may_hold_log(log))
         });
+        log_subscription(context, (site, connection), Some(purpose));
         let mut inbound = Inbound::new(purpose, context.clock_ms);
         let mut answer = None;
         if purpose == Purpose::Tree {
@@ -275,6 +288,7 @@ impl Replicator {
     }
 
     pub fn end_subscription(&mut self, context: &mut Context, key: SubscriptionKey) {
+        log_subscription(context, key, None);
         self.inbound.remove(&key);
         let was_upload =
             (self.outbound.remove(&key)).is_some_and(|outbound| outbound.is_satellite_upload());
