@@ -34,6 +34,7 @@ mod leaves;
 mod mesh_renewal;
 mod messages;
 mod metered_uplink;
+mod mirror_history;
 mod monitoring;
 mod networks;
 mod notices;
