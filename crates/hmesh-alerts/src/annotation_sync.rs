@@ -104,7 +104,9 @@ impl SyncProgress {
     ) -> Result<(), StoreError> {
         let store_id = store.read(metadata::get_store_id).await?;
         if store_id != self.store_id {
-            store.write(annotations::mark_all_unlogged).await?;
+            store
+                .write(|transaction| annotations::mark_all_unlogged(transaction))
+                .await?;
             *self = Self {
                 store_id,
                 ..Self::default()

@@ -14,6 +14,7 @@ use super::{ApiError, ApiState, MAX_LIMIT, check_length};
 use crate::annotation::Action;
 use crate::follower::update_incidents;
 use crate::incident::{Incident, IncidentState};
+use crate::store::connection::Transaction;
 use crate::store::{annotation_updates, annotations, read_clock, triage};
 
 /// The follower has normally updated an incident this long after its last alert.
@@ -36,7 +37,7 @@ type TriageOutcome<T> = rusqlite::Result<Result<T, ApiError>>;
 
 /// Stores the actions that `build_actions` returns for incident `id`, and returns it updated.
 fn apply_actions(
-    transaction: &Connection,
+    transaction: &Transaction,
     id: &IncidentId,
     UserName(user): &UserName,
     build_actions: impl FnOnce(&Connection, &Incident) -> TriageOutcome<Vec<Action>>,
@@ -59,7 +60,7 @@ async fn annotate_incident(
     build_actions: impl FnOnce(&Connection, &Incident) -> TriageOutcome<Vec<Action>> + Send + 'static,
 ) -> Result<Json<Value>, ApiError> {
     let update =
-        move |transaction: &Connection| apply_actions(transaction, &id, &user, build_actions);
+        move |transaction: &Transaction| apply_actions(transaction, &id, &user, build_actions);
     let incident = state.store.write(update).await??;
     state.store.record_annotation();
     Ok(Json(incident.into_json()))

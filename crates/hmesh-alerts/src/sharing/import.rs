@@ -12,6 +12,7 @@ use crate::incident::{Incident, IncidentState};
 use crate::store::alerts::find_alert;
 use crate::store::annotations::compute_id;
 use crate::store::columns::{Json, get_document};
+use crate::store::connection::Transaction;
 use crate::store::{annotation_signers, annotation_updates, reports, requeue};
 
 /// The year 3000. An analyst's action is dated after all others, which needs room below the last valid time.
@@ -53,7 +54,7 @@ fn has_other_copy(transaction: &Connection, annotation: &Annotation) -> Result<b
 }
 
 /// Stores `shared` on a node of its vessel.
-pub fn import_on_board(transaction: &Connection, shared: &SharedAnnotation) -> Result<()> {
+pub fn import_on_board(transaction: &Transaction, shared: &SharedAnnotation) -> Result<()> {
     let Some(annotation) = parse_annotation(shared) else {
         return Ok(());
     };
@@ -125,7 +126,7 @@ fn translate_annotation(annotation: Annotation, signer: &Identity) -> Annotation
 
 /// Stores a crew's annotation on a console, which then logs it like its own. Returns false if no stored
 /// incident of that vessel has its alert.
-pub fn import_ashore(transaction: &Connection, shared: &SharedAnnotation) -> Result<bool> {
+pub fn import_ashore(transaction: &Transaction, shared: &SharedAnnotation) -> Result<bool> {
     let Some(annotation) = parse_annotation(shared) else {
         return Ok(true);
     };

@@ -7,6 +7,7 @@ use super::annotations::{
     compute_id, find_anchor, get_muted_entity, insert_row, list_annotations, list_entity_mutes,
 };
 use super::columns::{Json, get_document};
+use super::connection::Transaction;
 use super::{closed_alerts, deliveries, incident_updates, reports, requeue, verdicts};
 use crate::annotation::{Action, Annotation, CONSOLE_USER};
 use crate::incident::Incident;
@@ -16,7 +17,7 @@ const MAX_MUTE_DELAY_MS: i64 = 1000;
 
 /// Adds the annotation whose JSON is `payload`, and updates the incidents that it affects.
 /// `is_logged` says whether it comes from the annotation log. A repeat changes nothing else.
-pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: bool) -> Result<()> {
+pub fn insert_annotation(connection: &Transaction, payload: &[u8], is_logged: bool) -> Result<()> {
     let id = compute_id(payload);
     let mut update = connection
         .prepare_cached("UPDATE annotations SET is_logged = max(is_logged, ?) WHERE id = ?")?;
@@ -57,7 +58,7 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
 
 /// Stores an `action` that this console takes itself at `time`.
 pub fn insert_console_action(
-    connection: &Connection,
+    connection: &Transaction,
     alert_id: &str,
     time: Timestamp,
     action: Action,
@@ -88,7 +89,7 @@ pub fn delete_row(connection: &Connection, id: [u8; 16]) -> Result<Option<Annota
 
 /// Deletes the annotations with `ids`, and undoes their effects on incidents and outputs.
 pub fn delete_annotations(
-    connection: &Connection,
+    connection: &Transaction,
     ids: impl IntoIterator<Item = [u8; 16]>,
 ) -> Result<()> {
     let mut deleted = Vec::<Annotation>::new();
@@ -135,14 +136,14 @@ fn list_affected_incidents(
     Ok(affected)
 }
 
-fn update_incidents(connection: &Connection, affected: Vec<Incident>) -> Result<()> {
+fn update_incidents(connection: &Transaction, affected: Vec<Incident>) -> Result<()> {
     (affected.iter())
         .try_for_each(|incident| incident_updates::update_incident(connection, incident, |_| ()))
 }
 
 /// Stores the `actions` that `user` takes at `now`.
 pub fn annotate_incident(
-    connection: &Connection,
+    connection: &Transaction,
     incident: &Incident,
     user: &str,
     now: Timestamp,

@@ -1,10 +1,13 @@
 //! Opens SQLite connections, and runs their transactions and checks.
 
+use std::cell::RefCell;
 use std::ffi::CStr;
+use std::ops::Deref;
 use std::path::Path;
 
 use rusqlite::{Connection, FileControl, MAIN_DB, OpenFlags, Result, ffi};
 
+use super::index_changes::IndexChanges;
 use super::page_checksums::{CHECKED_VFS, CHECKSUM_BYTES, PAGE_BYTES, register_vfs};
 
 /// Opens a connection without changing any setting of the file.
@@ -47,13 +50,31 @@ pub fn build_corruption_error(message: String) -> rusqlite::Error {
     rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(message))
 }
 
+/// An open transaction. Its searches do not see its own changes.
+pub struct Transaction<'a> {
+    inner: rusqlite::Transaction<'a>,
+    pub(super) index_changes: RefCell<IndexChanges>,
+}
+
+impl Deref for Transaction<'_> {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.inner
+    }
+}
+
 /// Commits the effects of `body` if it succeeds.
-pub fn run_transaction<T>(
+pub fn run_transaction<T, E: From<rusqlite::Error>>(
     connection: &mut Connection,
-    body: impl FnOnce(&Connection) -> Result<T>,
-) -> Result<T> {
-    let transaction = connection.transaction()?;
+    body: impl FnOnce(&Transaction) -> Result<T, E>,
+) -> Result<T, E> {
+    let transaction = Transaction {
+        inner: connection.transaction()?,
+        index_changes: RefCell::default(),
+    };
     let result = body(&transaction)?;
-    transaction.commit()?;
+    (transaction.index_changes.take()).write_changes(&transaction)?;
+    transaction.inner.commit()?;
     Ok(result)
 }

@@ -96,7 +96,7 @@ impl Database {
             Some(reader) => reader,
             None => open_connection(&self.path, self.options.cache_kib)?,
         };
-        let result = run_transaction(&mut reader, query);
+        let result = run_transaction(&mut reader, |snapshot| query(snapshot));
         let mut idle_readers = self.idle_readers.lock();
         if idle_readers.len() < self.options.max_idle_readers {
             idle_readers.push(reader);

@@ -9,8 +9,10 @@ use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::columns::get_document;
+use super::connection::Transaction;
 use super::incident_updates::delete_incident;
 use super::listings::delete_oldest_tombstones;
+use super::search::merge_segments;
 use crate::incident::Incident;
 
 /// The space that an alert typically takes with its incident and their indexes.
@@ -33,7 +35,7 @@ pub fn advance_uptime(transaction: &Connection, elapsed: Duration) -> Result<usi
 
 /// Deletes up to `max_count` incidents that are older than the retention period.
 pub fn delete_expired(
-    transaction: &Connection,
+    transaction: &Transaction,
     limits: ExpiryLimits,
     now: Timestamp,
     max_count: usize,
@@ -70,13 +72,14 @@ pub fn is_full(
 /// Deletes the oldest incidents if `verdict_count` more alerts would exceed `limits`, so that those
 /// reuse their pages. Returns the number of deleted alerts.
 pub fn evict_oldest(
-    transaction: &Connection,
+    transaction: &Transaction,
     limits: ExpiryLimits,
     verdict_count: usize,
 ) -> Result<i64> {
     if !is_full(transaction, limits, verdict_count)? {
         return Ok(0);
     }
+    merge_segments(transaction, 2 * verdict_count)?;
     let mut evicted_count = 0;
     for _ in 0..2 * verdict_count {
         let oldest: Option<Incident> = transaction

@@ -7,6 +7,7 @@ use hmesh_correlate::RuleSet;
 use rusqlite::{Connection, Result, params};
 
 use super::columns::{Document, Json};
+use super::connection::Transaction;
 use super::incidents::{ID_DIGIT_COUNT, find_incident_by_sequence};
 use super::{closed_alerts, listings, read_clock, requeue, search, triage};
 use crate::StoredAlert;
@@ -46,7 +47,7 @@ pub fn choose_incident_id(
 
 /// Stores `incident` under its id, merged with its `neighbors`. The caller derives its triage state.
 pub fn merge_incident(
-    connection: &Connection,
+    connection: &Transaction,
     mut incident: Incident,
     neighbors: Vec<Incident>,
 ) -> Result<()> {
@@ -107,7 +108,7 @@ fn update_triage(connection: &Connection, incident: &mut Incident) -> Result<()>
 /// Applies `change` and the current annotations to `stored`. `change` must keep the fields that
 /// come from its alerts' sequences and times.
 pub fn update_incident(
-    connection: &Connection,
+    connection: &Transaction,
     stored: &Incident,
     change: impl FnOnce(&mut Incident),
 ) -> Result<()> {
@@ -130,7 +131,7 @@ pub fn update_incident(
 
 /// Adds to `stored` what each site of `answers` holds in its evidence window.
 pub fn add_site_evidence(
-    connection: &Connection,
+    connection: &Transaction,
     stored: &Incident,
     answers: impl IntoIterator<Item = (String, SiteEvidence)>,
     rules: &RuleSet,
@@ -152,7 +153,7 @@ pub fn add_site_evidence(
 /// Derives the triage state of the incidents that hold the alerts with `sequences`, once each. That reads
 /// all alerts of an incident, so a transaction does it after its last alert.
 pub fn derive_triage(
-    connection: &Connection,
+    connection: &Transaction,
     sequences: impl IntoIterator<Item = i64>,
 ) -> Result<()> {
     let mut select = connection.prepare_cached("SELECT incident FROM alerts WHERE sequence = ?")?;
@@ -168,7 +169,7 @@ pub fn derive_triage(
 }
 
 /// Deletes `incident` with its alerts, and with its annotations other than mutes. The alerts leave tombstones.
-pub fn delete_incident(connection: &Connection, incident: &Incident) -> Result<()> {
+pub fn delete_incident(connection: &Transaction, incident: &Incident) -> Result<()> {
     listings::insert_tombstones(connection, incident.id)?;
     let groups = closed_alerts::list_groups(connection, incident.id)?;
     for sql in [
@@ -186,7 +187,7 @@ pub fn delete_incident(connection: &Connection, incident: &Incident) -> Result<(
     delete_row(connection, incident)
 }
 
-fn delete_row(connection: &Connection, incident: &Incident) -> Result<()> {
+fn delete_row(connection: &Transaction, incident: &Incident) -> Result<()> {
     connection
         .prepare_cached("DELETE FROM incidents WHERE id = ?")?
         .execute([incident.id])?;

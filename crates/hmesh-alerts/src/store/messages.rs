@@ -13,6 +13,7 @@ use rusqlite::{Connection, OptionalExtension, Result};
 use super::alerts::{ProofLocation, find_proof};
 use super::annotation_updates::insert_console_action;
 use super::columns::{Json, get_document, parse_postcard};
+use super::connection::Transaction;
 use super::deliveries::{is_attempted, is_delivered};
 use super::incidents::find_incident_by_sequence;
 use super::stored_alert::Reopening;
@@ -186,7 +187,7 @@ impl Receiver {
     }
 
     /// Records that the receiver may get the unverified alert with `sequence`.
-    pub fn record_attempt(&self, transaction: &Connection, sequence: i64) -> Result<()> {
+    pub fn record_attempt(&self, transaction: &Transaction, sequence: i64) -> Result<()> {
         let Some(state) = find_alert_state(transaction, sequence)? else {
             return Ok(());
         };
@@ -213,7 +214,7 @@ impl Receiver {
     }
 
     /// Records that the receiver has confirmed the messages `keys`.
-    pub fn record_deliveries(&self, transaction: &Connection, keys: &[String]) -> Result<()> {
+    pub fn record_deliveries(&self, transaction: &Transaction, keys: &[String]) -> Result<()> {
         let now = read_clock();
         let has_problems = self.kind == MessageKind::FleetProblems;
         let chunk_size = match has_problems {
@@ -236,7 +237,7 @@ impl Receiver {
     /// former URL. `failure_count` is that of its outbox entry. Returns the key of a delivered message.
     pub fn import_progress(
         &self,
-        transaction: &Connection,
+        transaction: &Transaction,
         sequence: i64,
         failure_count: Option<u32>,
     ) -> Result<Option<String>> {

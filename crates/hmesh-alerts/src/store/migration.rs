@@ -3,6 +3,7 @@
 use rusqlite::{Connection, Result};
 
 use super::columns::get_document;
+use super::connection::{Transaction, run_transaction};
 use super::metadata::generate_store_id;
 use super::verdicts::update_document;
 use super::{StoreError, StoredAlert, listings, read_clock};
@@ -13,7 +14,10 @@ const ALERTS_PER_READ: u32 = 256;
 
 /// Brings the database of `connection` to the current schema version.
 pub fn initialize_schema(connection: &mut Connection) -> Result<(), StoreError> {
-    let transaction = connection.transaction()?;
+    run_transaction(connection, migrate_schema)
+}
+
+fn migrate_schema(transaction: &Transaction) -> Result<(), StoreError> {
     let mut created_ms = 0;
     let version = transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
     match version {
@@ -38,19 +42,18 @@ pub fn initialize_schema(connection: &mut Connection) -> Result<(), StoreError> 
             "UPDATE metadata SET max_sequence_id = last_sequence, created_ms = ?",
             [created_ms],
         )?;
-        migrate_alerts(&transaction)?;
+        migrate_alerts(transaction)?;
     }
     if version < 4 {
         transaction.execute_batch(include_str!("schema_4.sql"))?;
     }
     transaction.execute_batch(include_str!("schema_5.sql"))?;
-    transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
-    Ok(transaction.commit()?)
+    Ok(transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?)
 }
 
 /// Gives each alert a listing, and one item of evidence for each event. Merging a large alert into its
 /// incident again makes its unlisted values searchable.
-fn migrate_alerts(transaction: &Connection) -> Result<()> {
+fn migrate_alerts(transaction: &Transaction) -> Result<()> {
     let mut select = transaction
         .prepare("SELECT document FROM alerts WHERE sequence > ? ORDER BY sequence LIMIT ?")?;
     let mut last_sequence = 0;

@@ -35,6 +35,7 @@ mod expiry;
 pub(crate) mod findings;
 pub(crate) mod incident_updates;
 pub(crate) mod incidents;
+mod index_changes;
 mod leaf_pages;
 pub(crate) mod listings;
 mod messages;
@@ -71,7 +72,7 @@ use parking_lot::{Mutex, RwLock};
 use rusqlite::Connection;
 use tokio::sync::{Notify, watch};
 
-use self::connection::{build_corruption_error, run_transaction};
+use self::connection::{Transaction, build_corruption_error, run_transaction};
 use self::database::Database;
 pub use self::error::StoreError;
 use self::expiry::ExpiryLimits;
@@ -447,7 +448,7 @@ impl AlertStore {
     /// Runs `update` in a transaction after the pending verdicts, off the event loop.
     pub(crate) async fn write<T: Send + 'static>(
         &self,
-        update: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+        update: impl FnOnce(&Transaction) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
         self.run_blocking(|shared, database| {
             shared.commit_pending(database)?;

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use hmesh_verdict::alert::Alert;
 use rusqlite::{Connection, OptionalExtension, params};
 
+use super::connection::Transaction;
 use super::deliveries::is_delivered;
 use super::messages::Receiver;
 use super::metadata::get_store_id;
@@ -149,7 +150,7 @@ impl Outbox {
 
     async fn write<T: Send + 'static>(
         &self,
-        update: impl FnOnce(&Self, &Connection) -> rusqlite::Result<T> + Send + 'static,
+        update: impl FnOnce(&Self, &Transaction) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
         let outbox = self.clone();
         (self.store)
@@ -162,7 +163,7 @@ impl Outbox {
     pub async fn load_entries(&self, limit: u32) -> Result<Vec<OutboxEntry>, StoreError> {
         let mut imported_sequence = Some(0);
         while let Some(after) = imported_sequence {
-            let import = move |outbox: &Self, transaction: &Connection| {
+            let import = move |outbox: &Self, transaction: &Transaction| {
                 outbox.import_progress(transaction, after)
             };
             imported_sequence = self.write(import).await?;
@@ -205,7 +206,7 @@ impl Outbox {
     /// under the present one, from the sequence `after`. Returns where to continue.
     fn import_progress(
         &self,
-        transaction: &Connection,
+        transaction: &Transaction,
         after: i64,
     ) -> rusqlite::Result<Option<i64>> {
         let names = [&*self.name, &self.receiver.destination];
@@ -274,7 +275,7 @@ impl Outbox {
     /// Returns the first entries of each group, or `None` after deleting some that had no message.
     fn select_entries(
         &self,
-        transaction: &Connection,
+        transaction: &Transaction,
         limit: u32,
     ) -> rusqlite::Result<Option<Vec<OutboxEntry>>> {
         let mut select = transaction.prepare_cached(
@@ -305,7 +306,7 @@ impl Outbox {
     /// Returns the message of the entry with `sequence`, and deletes an entry that has none.
     fn refresh_entry(
         &self,
-        transaction: &Connection,
+        transaction: &Transaction,
         sequence: i64,
     ) -> rusqlite::Result<Option<Message>> {
         let message = self.receiver.find_due_message(transaction, sequence)?;

@@ -16,7 +16,7 @@ use serde::Deserialize;
 
 use super::alerts::{AlertRow, ProofLocation};
 use super::columns::{decompress_bytes, get_document, parse_json, parse_postcard};
-use super::connection::{check_pages, open_with_vfs, run_transaction};
+use super::connection::{Transaction, check_pages, open_with_vfs, run_transaction};
 use super::database::{Database, list_files};
 use super::leaf_pages::LeafPages;
 use super::page_checksums::{UNCHECKED_VFS, check_reads, classify_errors};
@@ -116,7 +116,7 @@ fn read_old_incident(row: &Row<'_>) -> Result<OldIncident> {
 /// Turns the states of `incidents` into annotations by `admin`, the only user of version 1. They held until
 /// its last alert, so they override the annotations of an earlier upgrade from which the console went back.
 fn migrate_states(
-    new: &Connection,
+    new: &Transaction,
     incidents: impl Iterator<Item = Result<OldIncident>>,
 ) -> Result<()> {
     let incidents = incidents.collect::<Result<Vec<_>>>()?;
@@ -171,7 +171,7 @@ fn resume_repair(path: &Path) -> io::Result<()> {
     install_database(&new_path, path)
 }
 
-fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
+fn salvage_database(path: &Path, new: &Transaction) -> Result<()> {
     // Without page checksums, a damaged page loses only the damaged rows.
     let old = open_with_vfs(path, UNCHECKED_VFS)?;
     // A damaged definition of one table must not hide the others.
@@ -307,7 +307,7 @@ fn read_alert_row(row: &Row<'_>) -> Result<AlertRow> {
 fn build_database(
     path: &Path,
     options: AlertStoreOptions,
-    fill: impl FnOnce(&Connection) -> Result<()>,
+    fill: impl FnOnce(&Transaction) -> Result<()>,
 ) -> Result<PathBuf, StoreError> {
     let new_path = path.with_added_extension("new");
     remove_files(&new_path)?;

@@ -14,6 +14,7 @@ use rusqlite::{Connection, Result, params};
 use serde::Deserialize;
 
 use super::columns::get_document;
+use super::connection::Transaction;
 use super::incidents::{find_incident_by_alert, find_incident_by_sequence};
 use super::search_terms::{SearchTerm, parse_search};
 use crate::incident::{Incident, IncidentState, LEVELS};
@@ -198,34 +199,34 @@ pub fn get_facet_counts(connection: &Connection) -> Result<FacetCounts> {
 }
 
 /// Makes `incident` searchable.
-pub fn add_to_index(connection: &Connection, incident: &Incident) -> Result<()> {
-    let sql = "INSERT INTO incident_search (rowid, terms) VALUES (?, ?)";
-    update_index(connection, incident, sql, 1)
+pub fn add_to_index(transaction: &Transaction, incident: &Incident) -> Result<()> {
+    let sort_key = compute_sort_key(incident.last_event_time, incident.last_sequence);
+    (transaction.index_changes.borrow_mut()).add_row(sort_key, build_terms(incident));
+    update_counts(transaction, incident, 1)
 }
 
 /// Reverses [`add_to_index`]. The index stores no text, so `incident` must be unchanged, and a
 /// change to [`build_terms`] needs a new schema version.
-pub fn remove_from_index(connection: &Connection, incident: &Incident) -> Result<()> {
-    let sql = "INSERT INTO incident_search (incident_search, rowid, terms) VALUES ('delete', ?, ?)";
-    update_index(connection, incident, sql, -1)
+pub fn remove_from_index(transaction: &Transaction, incident: &Incident) -> Result<()> {
+    let sort_key = compute_sort_key(incident.last_event_time, incident.last_sequence);
+    (transaction.index_changes.borrow_mut()).remove_row(sort_key, || build_terms(incident));
+    update_counts(transaction, incident, -1)
 }
 
-fn update_index(
-    connection: &Connection,
-    incident: &Incident,
-    sql: &str,
-    count_change: i64,
-) -> Result<()> {
-    connection.prepare_cached(sql)?.execute(params![
-        compute_sort_key(incident.last_event_time, incident.last_sequence),
-        build_terms(incident)
-    ])?;
-    let mut upsert = connection.prepare_cached(
-        "INSERT INTO facet_counts VALUES (?1, ?2, ?3)
-         ON CONFLICT DO UPDATE SET incident_count = incident_count + ?3",
-    )?;
-    for (facet, value) in list_facets(incident) {
-        upsert.execute(params![facet, value, count_change])?;
+/// Writes up to `page_count` pages of merged segments. The index frees the space of a removed incident only
+/// in a merge, which it would otherwise postpone until 64 pages have been added.
+pub fn merge_segments(transaction: &Transaction, page_count: usize) -> Result<()> {
+    transaction
+        .prepare_cached("INSERT INTO incident_search (incident_search, rank) VALUES ('merge', ?)")?
+        .execute([page_count as i64])
+        .map(drop)
+}
+
+fn update_counts(transaction: &Transaction, incident: &Incident, change: i64) -> Result<()> {
+    let mut changes = transaction.index_changes.borrow_mut();
+    list_facets(incident).for_each(|(facet, value)| changes.change_count(facet, value, change));
+    if changes.is_full() {
+        changes.write_changes(transaction)?;
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use super::alerts::{AlertRow, ProofLocation, find_alert};
 use super::annotations::{list_entity_mutes, load_source_marks};
 use super::chains::insert_links;
 use super::columns::{Document, Postcard, get_document};
+use super::connection::Transaction;
 use super::deliveries::find_attempted_alert;
 use super::incident_updates::{choose_incident_id, derive_triage, merge_incident, update_incident};
 use super::incidents::find_neighbors;
@@ -27,7 +28,7 @@ pub struct PendingVerdict {
 
 /// Stores the outcome of each verdict and adds the final ones to the coverage.
 pub fn store_verdicts(
-    transaction: &Connection,
+    transaction: &Transaction,
     verdicts: &[PendingVerdict],
     options: &AlertStoreOptions,
 ) -> Result<()> {
@@ -165,7 +166,7 @@ fn store_finding(
 /// Inserts `alert`, or updates the `existing` alert of its episode. Returns the alert's sequence if the triage
 /// state of its incident must be derived.
 fn store_alert(
-    transaction: &Connection,
+    transaction: &Transaction,
     verdict: &PendingVerdict,
     alert: &Alert,
     proof: ProofLocation,
@@ -255,7 +256,7 @@ fn build_incident(connection: &Connection, stored: &StoredAlert) -> Result<Incid
 }
 
 /// Removes `flag` from the incident of `stored`, unless one of its alerts has it.
-fn remove_flag(transaction: &Connection, stored: &StoredAlert, flag: AlertFlag) -> Result<()> {
+fn remove_flag(transaction: &Transaction, stored: &StoredAlert, flag: AlertFlag) -> Result<()> {
     for incident in find_neighbors(transaction, &Incident::from_alert(stored))? {
         if !triage::has_flagged_alert(transaction, &incident, flag)? {
             update_incident(transaction, &incident, |incident| {
@@ -267,7 +268,7 @@ fn remove_flag(transaction: &Connection, stored: &StoredAlert, flag: AlertFlag) 
 }
 
 /// Sets `single_source` of the alert `id` from its annotations, and tells the outputs of a change.
-pub fn update_single_source(transaction: &Connection, id: &str) -> Result<()> {
+pub fn update_single_source(transaction: &Transaction, id: &str) -> Result<()> {
     let Some(mut stored) = find_alert(transaction, id)? else {
         return Ok(());
     };
@@ -282,7 +283,7 @@ pub fn update_single_source(transaction: &Connection, id: &str) -> Result<()> {
 }
 
 /// Records that the decider or a source of the listed alert `stored` has been revoked since.
-fn mark_revoked(transaction: &Connection, mut stored: StoredAlert) -> Result<()> {
+fn mark_revoked(transaction: &Transaction, mut stored: StoredAlert) -> Result<()> {
     if std::mem::replace(&mut stored.alert.revoked, true) {
         return Ok(());
     }
@@ -290,7 +291,7 @@ fn mark_revoked(transaction: &Connection, mut stored: StoredAlert) -> Result<()>
 }
 
 /// Replaces the document of the listed alert `stored`, and updates its incident.
-pub fn update_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
+pub fn update_document(transaction: &Transaction, stored: &StoredAlert) -> Result<()> {
     write_document(transaction, stored)?;
     merge_changed_alert(transaction, stored)?;
     derive_triage(transaction, [stored.sequence])
@@ -304,7 +305,7 @@ fn write_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> 
 }
 
 /// Updates the incident that already holds `stored`, except for its triage state.
-fn merge_changed_alert(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
+fn merge_changed_alert(transaction: &Transaction, stored: &StoredAlert) -> Result<()> {
     let mut incident = Incident {
         alert_count: 0,
         ..build_incident(transaction, stored)?
@@ -315,14 +316,14 @@ fn merge_changed_alert(transaction: &Connection, stored: &StoredAlert) -> Result
 }
 
 /// Adds `row` to the alerts and to its incident. Returns false if its sequence or id is in use.
-pub fn insert_alert(transaction: &Connection, row: &AlertRow) -> Result<bool> {
+pub fn insert_alert(transaction: &Transaction, row: &AlertRow) -> Result<bool> {
     let is_inserted = insert_alert_row(transaction, row)?;
     derive_triage(transaction, is_inserted.then_some(row.stored.sequence))?;
     Ok(is_inserted)
 }
 
 /// Like [`insert_alert`], without deriving the triage state.
-fn insert_alert_row(transaction: &Connection, row: &AlertRow) -> Result<bool> {
+fn insert_alert_row(transaction: &Transaction, row: &AlertRow) -> Result<bool> {
     let StoredAlert {
         sequence,
         alert,
@@ -390,7 +391,7 @@ fn clamp_values(mut alert: Alert) -> Alert {
 }
 
 /// Withdraws the unverified alert that came from the verdict at `position`, if any.
-fn withdraw_alert(transaction: &Connection, position: Position, reason: &str) -> Result<()> {
+fn withdraw_alert(transaction: &Transaction, position: Position, reason: &str) -> Result<()> {
     let unverified = transaction
         .query_row(
             "SELECT document FROM alerts WHERE unverified_position = ?",
@@ -414,7 +415,7 @@ fn withdraw_alert(transaction: &Connection, position: Position, reason: &str) ->
 
 /// Queues the withdrawal of the alert that an output has attempted for the verdict at `position`, if
 /// that is quarantined. A console that never listed the alert takes it from the attempt's annotation.
-pub fn restore_withdrawn_alert(transaction: &Connection, position: Position) -> Result<()> {
+pub fn restore_withdrawn_alert(transaction: &Transaction, position: Position) -> Result<()> {
     let Some(reason) = find_reason(transaction, position)? else {
         return Ok(());
     };
