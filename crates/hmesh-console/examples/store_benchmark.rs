@@ -129,7 +129,8 @@ async fn run_phase(
     client: &ApiClient,
     backlog_count: u64,
 ) -> anyhow::Result<()> {
-    let (start, start_usage, start_count) = (Instant::now(), read_usage()?, generator.episode_count);
+    let (start, start_usage, start_count) =
+        (Instant::now(), read_usage()?, generator.episode_count);
     let (submitted_at, latencies_ms) = (RefCell::new(HashMap::new()), RefCell::new(Vec::new()));
     let submit_verdicts = async {
         let (mut due, mut live_episodes, mut remaining_count) = (start, Vec::new(), backlog_count);
@@ -163,7 +164,8 @@ async fn run_phase(
             position = format!("cursor={}", page.cursor);
             let times = (page.alerts.iter())
                 .filter_map(|alert| submitted_at.borrow_mut().remove(&alert.id));
-            (latencies_ms.borrow_mut()).extend(times.map(|time: Instant| time.elapsed().as_millis()));
+            (latencies_ms.borrow_mut())
+                .extend(times.map(|time: Instant| time.elapsed().as_millis()));
         }
     };
     tokio::select! {

@@ -17,7 +17,7 @@ use hmesh_identity::{NodeId, PublicKey, Role, Uplink};
 use hmesh_net::{AdaptiveTransport, TransportEvent, TransportMetrics};
 use hmesh_proto::{
     ControlError, Coverage, HostHash, LineKey, Lookup, LookupAnswer, Mesh, Now, Output, Position,
-    RequestId, SilentHosts, SiteReport, Status, SubmissionId, SubmitError, SyncToken,
+    ReportPause, RequestId, SilentHosts, SiteReport, Status, SubmissionId, SubmitError, SyncToken,
 };
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -404,6 +404,8 @@ pub(crate) struct Driver {
     pub lines: Arc<LineStore>,
     /// How long the last turn took without its additional backlog slices.
     pub foreground_time: Duration,
+    /// What the last turn has told the mesh.
+    pub report_pause: ReportPause,
 }
 
 impl Driver {
@@ -413,6 +415,7 @@ impl Driver {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let (mut event, mut message) = (None, None);
+            let pause = self.report_pause;
             // The transport comes first because polling it sends what the last turn queued.
             tokio::select! {
                 biased;
@@ -420,6 +423,7 @@ impl Driver {
                 first = self.messages.recv() => message = first,
                 () = shared.has_outputs.notified() => {}
                 () = &mut timer => {}
+                () = self.alerts.wait_for_pause_change(pause), if pause != ReportPause::None => {}
             }
             self.transport.prepare_turn().await;
             let turn_start = Instant::now();
@@ -456,7 +460,8 @@ impl Driver {
         let mesh = &mut state.mesh;
         // Reading this clock is a system call.
         let cpu_start = mesh.has_bulk_work().then(get_thread_cpu_time);
-        mesh.set_report_pause(self.alerts.get_report_pause());
+        self.report_pause = self.alerts.get_report_pause();
+        mesh.set_report_pause(self.report_pause);
         mesh.record_wan_bytes(self.transport.count_wan_bytes());
         let received = std::iter::from_fn(|| self.transport.try_next_event());
         for event in first_event

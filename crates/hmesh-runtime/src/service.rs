@@ -187,6 +187,7 @@ impl Service {
             alerts: alerts.clone(),
             lines: lines.clone(),
             foreground_time: Duration::ZERO,
+            report_pause: hmesh_proto::ReportPause::None,
         };
         tracing::info!(
             name = identity.name,

@@ -140,7 +140,10 @@ pub async fn list_alerts(
     let mut revision = store.watch_revision();
     let mut first_store_id = None;
     loop {
-        let (store_id, page) = store.read_with_store_id(read_page).await?;
+        let (store_id, page) = match Instant::now() < deadline {
+            true => store.read_for_long_poll(read_page).await?,
+            false => store.read_with_store_id(read_page).await?,
+        };
         let (end, alerts) = page.ok_or_else(|| {
             let message = format!(
                 "this store does not have the {} that precede cursor; \

@@ -28,6 +28,7 @@ impl AlertStore {
             tokio::time::sleep(CHECKPOINT_DELAY).await;
             let result = self.limit_wal(LONG_WAL_PAGE_COUNT).await;
             self.0.is_wal_draining.store(false, Relaxed);
+            self.0.pause_changes.notify_one();
             if let Err(error) = result {
                 tracing::warn!(%error, path = ?self.0.path, "cannot checkpoint the alert store");
             }
@@ -84,6 +85,7 @@ mod tests {
         for index in 0..1000 {
             submit_alert(&store, index, build_alert(&index.to_string(), 1));
         }
+        store.flush().await.unwrap();
         store.limit_wal(LONG_WAL_PAGE_COUNT).await.unwrap();
         assert_eq!(store.get_report_pause(), ReportPause::None);
         store.limit_wal(1).await.unwrap();

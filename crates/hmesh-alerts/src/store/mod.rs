@@ -7,7 +7,7 @@
 //! - Every commit is synced before a reader sees it, so a sequence that was served is never
 //!   assigned again under the same `store_id`.
 //! - A read sees every verdict submitted before it, unless they exceed one batch or the disk
-//!   refuses the commit.
+//!   refuses the commit. A console's long poll sees them as soon as the writer has committed them.
 //! - Damage is an error, never a wrong answer. It makes the writer rebuild the database. A failed
 //!   read is no damage.
 //!
@@ -26,6 +26,7 @@ pub(crate) mod chains;
 mod checkpoint;
 pub(crate) mod closed_alerts;
 pub(crate) mod columns;
+mod commit_rate;
 pub(crate) mod connection;
 mod coverage;
 pub(crate) mod database;
@@ -72,6 +73,7 @@ use parking_lot::{Mutex, RwLock};
 use rusqlite::Connection;
 use tokio::sync::{Notify, watch};
 
+use self::commit_rate::CommitRateLimiter;
 use self::connection::{Transaction, build_corruption_error, run_transaction};
 use self::database::Database;
 pub use self::error::StoreError;
@@ -86,10 +88,11 @@ use self::verdicts::PendingVerdict;
 const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.
 const COMMIT_THRESHOLD: usize = 32;
-/// Further verdicts of a storm or a backlog wait in the mesh's logs, where they take no memory.
-const CONGESTION_THRESHOLD: usize = 2048;
+/// Further verdicts of a storm or a backlog wait in the mesh's logs, where they take no memory and
+/// delay no new alert. It is the batch in progress and the next.
+const CONGESTION_THRESHOLD: usize = 2 * MAX_BATCH_VERDICTS;
 /// Reached only while the disk refuses commits.
-const LIVE_CONGESTION_THRESHOLD: usize = 2 * CONGESTION_THRESHOLD;
+const LIVE_CONGESTION_THRESHOLD: usize = 4096;
 /// The most verdicts held in memory while the disk refuses commits.
 const MAX_PENDING_VERDICTS: usize = 100_000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -172,11 +175,16 @@ struct Shared {
     uptime_updated_at: Mutex<Instant>,
     clock_steps: Mutex<ClockStepDetector>,
     queue: Mutex<Queue>,
+    /// Whether [`AlertStore::run_writer`] commits each verdict without waiting for a reader.
+    has_eager_writer: AtomicBool,
+    writer_wakeups: Notify,
+    /// Notified when the result of [`AlertStore::get_report_pause`] may have become lower.
+    pause_changes: Notify,
     incident_reads: Notify,
     new_annotations: watch::Sender<()>,
     /// See [`AlertStore::record_followed_incidents`].
     followed_ids: Mutex<BTreeSet<i64>>,
-    /// Changes with every submission and state change.
+    /// Changes with every state change, and with every submission unless `has_eager_writer`.
     revision: watch::Sender<u32>,
     alert_count: AtomicI64,
     finding_count: AtomicI64,
@@ -240,6 +248,13 @@ impl AlertStore {
         }
     }
 
+    /// Returns once [`Self::get_report_pause`] differs from `pause`. It may miss a higher pause.
+    pub async fn wait_for_pause_change(&self, pause: ReportPause) {
+        while self.get_report_pause() == pause {
+            self.0.pause_changes.notified().await;
+        }
+    }
+
     /// Queues a checked verdict. Does no I/O.
     pub fn submit(&self, position: Position, outcome: Box<VerdictOutcome>) {
         let mut queue = self.0.queue.lock();
@@ -253,8 +268,13 @@ impl AlertStore {
         } else {
             queue.has_overflowed = true;
         }
+        let is_awaited = matches!(queue.uncommitted_count, 1 | COMMIT_THRESHOLD..);
         drop(queue);
-        self.advance_revision();
+        if !self.0.has_eager_writer.load(Relaxed) {
+            self.advance_revision();
+        } else if is_awaited {
+            self.0.writer_wakeups.notify_one();
+        }
     }
 
     /// Returns a future that commits submitted verdicts, retries failed commits, and repairs damage.
@@ -266,11 +286,16 @@ impl AlertStore {
     ) -> impl Future<Output = StoreError> + Send + use<F> {
         let store = self.clone();
         async move {
-            let mut revision = store.watch_revision();
+            let commit_delay = store.0.options.commit_delay;
+            (store.0.has_eager_writer).store(commit_delay.is_zero(), Relaxed);
+            let mut rate_limiter = CommitRateLimiter::new(Instant::now());
             loop {
-                store.wait_for_work(&mut revision, 1).await;
-                let full_batch = store.wait_for_work(&mut revision, COMMIT_THRESHOLD);
-                let _ = tokio::time::timeout(store.0.options.commit_delay, full_batch).await;
+                store.wait_for_work(1).await;
+                let delay = commit_delay.max(rate_limiter.get_delay(Instant::now()));
+                if !delay.is_zero() {
+                    _ = tokio::time::timeout(delay, store.wait_for_work(COMMIT_THRESHOLD)).await;
+                }
+                rate_limiter.record_commit(Instant::now());
                 let result = match store.is_damaged() {
                     true => {
                         (store.spawn_job(Shared::repair_database).await).map(|()| request_refill())
@@ -289,12 +314,12 @@ impl AlertStore {
     }
 
     /// Waits for `verdict_count` uncommitted verdicts, for verdicts that a commit has left, or for damage.
-    async fn wait_for_work(&self, revision: &mut watch::Receiver<u32>, verdict_count: usize) {
+    async fn wait_for_work(&self, verdict_count: usize) {
         while self.0.count_uncommitted() < verdict_count
             && !self.0.queue.lock().is_behind
             && !self.is_damaged()
         {
-            revision.changed().await.expect("self owns the sender");
+            self.0.writer_wakeups.notified().await;
         }
     }
 
@@ -426,17 +451,37 @@ impl AlertStore {
         &self,
         query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<(String, T), StoreError> {
-        self.spawn_job(|shared| {
+        // In a storm the writer commits without a pause and wakes the readers, and one that joined
+        // it would get a page for every two commits.
+        let is_storm = {
+            let queue = self.0.queue.lock();
+            queue.is_behind && queue.uncommitted_count >= COMMIT_THRESHOLD
+        };
+        self.read_snapshot(!is_storm, query).await
+    }
+
+    /// Like [`Self::read_with_store_id`], for a caller that waits for the next revision if the result is
+    /// empty. It leaves the pending verdicts to an eager writer.
+    pub(crate) async fn read_for_long_poll<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<(String, T), StoreError> {
+        match self.0.has_eager_writer.load(Relaxed) {
+            true => self.read_snapshot(false, query).await,
+            false => self.read_with_store_id(query).await,
+        }
+    }
+
+    async fn read_snapshot<T: Send + 'static>(
+        &self,
+        should_commit: bool,
+        query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<(String, T), StoreError> {
+        self.spawn_job(move |shared| {
             shared.check_clock_step();
             shared.use_database(|database| {
                 // Stored alerts stay readable on a full disk. The writer logs the failure.
-                // In a storm it commits without a pause and wakes the readers, and one that joined
-                // it would get a page for every two commits.
-                let is_storm = {
-                    let queue = shared.queue.lock();
-                    queue.is_behind && queue.uncommitted_count >= COMMIT_THRESHOLD
-                };
-                if !is_storm {
+                if should_commit {
                     let _ = shared.commit_pending(database);
                 }
                 Ok((database.store_id.clone(), database.read(query)?))
@@ -495,6 +540,9 @@ impl Shared {
             uptime_updated_at: Mutex::new(Instant::now()),
             clock_steps: Mutex::new(ClockStepDetector::new(options.read_clock)),
             queue: Mutex::default(),
+            has_eager_writer: false.into(),
+            writer_wakeups: Notify::new(),
+            pause_changes: Notify::new(),
             incident_reads: Notify::new(),
             new_annotations: watch::Sender::new(()),
             followed_ids: Mutex::default(),
@@ -505,6 +553,7 @@ impl Shared {
 
     fn advance_revision(&self) {
         (self.revision).send_modify(|revision| *revision = revision.wrapping_add(1));
+        self.writer_wakeups.notify_one();
     }
 
     /// Runs `job`, and schedules a repair if it finds damage.
@@ -581,9 +630,13 @@ impl Shared {
         }
         // A failure wakes the writer. A later commit wakes the readers that saw only a part.
         let was_behind = std::mem::replace(&mut queue.is_behind, result.is_err() || has_remainder);
-        if was_behind == result.is_ok() {
+        drop(queue);
+        if was_behind == result.is_ok() || result.is_ok() && self.has_eager_writer.load(Relaxed) {
             self.advance_revision();
+        } else if has_remainder {
+            self.writer_wakeups.notify_one();
         }
+        self.pause_changes.notify_one();
         result
     }
 

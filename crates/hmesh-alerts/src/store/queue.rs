@@ -8,7 +8,7 @@ use hmesh_verdict::alert::VerdictOutcome;
 use super::verdicts::PendingVerdict;
 
 /// A new alert waits for the commit in progress, and for its own.
-pub const MAX_BATCH_VERDICTS: usize = 512;
+pub const MAX_BATCH_VERDICTS: usize = 128;
 
 #[derive(Default)]
 pub struct Queue {
