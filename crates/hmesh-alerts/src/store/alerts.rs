@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::StoredAlert;
-use super::columns::{Postcard, compress_bytes, decompress_bytes, get_document, parse_postcard};
+use super::columns::{Postcard, compress_proof, decompress_bytes, get_document, parse_postcard};
 
 /// The columns of `alerts` or `findings` from which the others derive.
 pub struct AlertRow {
@@ -19,14 +19,14 @@ pub struct AlertRow {
 #[derive(Serialize, Deserialize)]
 pub enum ProofLocation {
     /// In the store, which on a console outlives the verdict logs.
-    Stored(Vec<u8>),
+    Stored(#[serde(with = "serde_bytes")] Vec<u8>),
     /// In this node's copy of a verdict log.
     Logged(Position),
 }
 
 impl ProofLocation {
     pub(super) fn encode(&self) -> Result<Vec<u8>> {
-        compress_bytes(&Postcard(self).encode()?)
+        compress_proof(&Postcard(self).encode()?)
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {

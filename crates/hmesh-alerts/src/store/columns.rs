@@ -10,11 +10,15 @@ use rusqlite::{Error, Result, Row, ToSql};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zstd::bulk::Compressor;
-use zstd::zstd_safe::{DCtx, ResetDirective};
+use zstd::zstd_safe::{DCtx, ResetDirective, get_frame_content_size};
 
 /// Typical documents, against which zstd finds matches. A change needs a new schema version.
 const DICTIONARY: &[u8] = include_bytes!("dictionary.txt");
-const COMPRESSION_LEVEL: i32 = 3;
+/// Level 3 takes twice as long, and its documents are no smaller.
+const COMPRESSION_LEVEL: i32 = 1;
+/// A proof is signatures, hashes and repeated certificates. This level does not try to code the literals.
+const PROOF_COMPRESSION_LEVEL: i32 = -1;
+const MAX_RESERVED_BYTES: u64 = 1 << 20;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -26,14 +30,19 @@ fn build_decoding_error(cause: impl Into<Cause>) -> Error {
     Error::FromSqlConversionFailure(0, Type::Blob, cause.into())
 }
 
+fn create_compressor(level: i32, dictionary: &[u8]) -> RefCell<Compressor<'static>> {
+    let mut compressor =
+        Compressor::with_dictionary(level, dictionary).expect("the dictionary is raw content");
+    compressor
+        .include_checksum(true)
+        .expect("zstd has checksums");
+    compressor.into()
+}
+
 thread_local! {
     // Creating a context and loading the dictionary takes longer than a document does.
-    static COMPRESSOR: RefCell<Compressor<'static>> = {
-        let mut compressor = Compressor::with_dictionary(COMPRESSION_LEVEL, DICTIONARY)
-            .expect("the dictionary is raw content");
-        compressor.include_checksum(true).expect("zstd has checksums");
-        compressor.into()
-    };
+    static COMPRESSOR: RefCell<Compressor<'static>> = create_compressor(COMPRESSION_LEVEL, DICTIONARY);
+    static PROOF_COMPRESSOR: RefCell<Compressor<'static>> = create_compressor(PROOF_COMPRESSION_LEVEL, &[]);
     static DECOMPRESSOR: RefCell<DCtx<'static>> = {
         let mut context = DCtx::create();
         (context.load_dictionary(DICTIONARY)).expect("the dictionary is raw content");
@@ -47,9 +56,17 @@ pub fn compress_bytes(bytes: &[u8]) -> Result<Vec<u8>> {
         .map_err(build_encoding_error)
 }
 
-/// Reverses [`compress_bytes`].
+/// Like [`compress_bytes`], for binary data that has nothing in common with the dictionary.
+pub fn compress_proof(bytes: &[u8]) -> Result<Vec<u8>> {
+    (PROOF_COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes)))
+        .map_err(build_encoding_error)
+}
+
+/// Reverses [`compress_bytes`] and [`compress_proof`].
 pub fn decompress_bytes(frame: &[u8]) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
+    // A damaged frame may claim any size.
+    let claimed_bytes = get_frame_content_size(frame).ok().flatten().unwrap_or(0);
+    let mut bytes = Vec::with_capacity(claimed_bytes.min(MAX_RESERVED_BYTES) as usize);
     DECOMPRESSOR
         .with_borrow_mut(|context| {
             // A damaged frame may have left the context in the middle of a session.
@@ -62,7 +79,9 @@ pub fn decompress_bytes(frame: &[u8]) -> Result<Vec<u8>> {
 
 /// Parses stored JSON.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    serde_json::from_slice(bytes).map_err(build_decoding_error)
+    // One check of the whole text is faster than one of each string.
+    let text = std::str::from_utf8(bytes).map_err(build_decoding_error)?;
+    serde_json::from_str(text).map_err(build_decoding_error)
 }
 
 /// Binds a value as JSON text.

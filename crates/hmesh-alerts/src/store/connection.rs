@@ -5,6 +5,7 @@ use std::ffi::CStr;
 use std::ops::Deref;
 use std::path::Path;
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, FileControl, MAIN_DB, OpenFlags, Result, ffi};
 
 use super::index_changes::IndexChanges;
@@ -26,7 +27,9 @@ pub fn open_connection(path: &Path, cache_kib: i64) -> Result<Connection> {
     connection.pragma_update(None, "synchronous", "FULL")?;
     connection.pragma_update(None, "temp_store", "MEMORY")?;
     connection.pragma_update(None, "cache_size", -cache_kib)?;
-    connection.set_prepared_statement_cache_capacity(64);
+    // Otherwise a statement with a bound `LIMIT` is compiled again whenever it runs.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
+    connection.set_prepared_statement_cache_capacity(128);
     Ok(connection)
 }
 

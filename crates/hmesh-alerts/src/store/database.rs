@@ -25,6 +25,10 @@ const COPY_INDEXES: &str = "
     CREATE INDEX IF NOT EXISTS annotations_copy ON annotations (-time_ms);
     CREATE INDEX IF NOT EXISTS quarantine_copy ON quarantine (document)";
 
+/// SQLite visits every cached page at each commit that has split one. This holds the inner pages of a million
+/// alerts' indexes, and the leaves are read from the kernel's cache.
+const MAX_WRITER_CACHE_KIB: i64 = 4096;
+
 /// An open, checked database.
 pub struct Database {
     pub path: PathBuf,
@@ -59,7 +63,7 @@ impl Database {
     }
 
     fn connect(path: &Path, options: AlertStoreOptions) -> Result<Self, StoreError> {
-        let mut writer = open_connection(path, options.cache_kib)?;
+        let mut writer = open_connection(path, options.cache_kib.min(MAX_WRITER_CACHE_KIB))?;
         writer.pragma_update(None, "wal_autocheckpoint", options.checkpoint_page_count)?;
         // The file that a storm has grown shrinks to this when the WAL starts again.
         writer.pragma_update(None, "journal_size_limit", 64 << 20)?;

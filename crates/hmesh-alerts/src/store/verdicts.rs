@@ -190,7 +190,9 @@ fn store_alert(
             proof,
             unverified_position: (!alert.verified).then_some(verdict.position),
         };
-        return Ok(insert_alert_row(transaction, &row)?.then_some(sequence));
+        return Ok(
+            (insert_alert_row(transaction, &row)? == Insertion::NeedsTriage).then_some(sequence),
+        );
     };
     stored.first_detected_at = Some(existing.get_first_decision())
         .filter(|time| existing.alert.verified && *time < stored.alert.detected_at);
@@ -317,13 +319,25 @@ fn merge_changed_alert(transaction: &Transaction, stored: &StoredAlert) -> Resul
 
 /// Adds `row` to the alerts and to its incident. Returns false if its sequence or id is in use.
 pub fn insert_alert(transaction: &Transaction, row: &AlertRow) -> Result<bool> {
-    let is_inserted = insert_alert_row(transaction, row)?;
-    derive_triage(transaction, is_inserted.then_some(row.stored.sequence))?;
-    Ok(is_inserted)
+    let insertion = insert_alert_row(transaction, row)?;
+    if insertion == Insertion::NeedsTriage {
+        derive_triage(transaction, [row.stored.sequence])?;
+    }
+    Ok(insertion != Insertion::Conflict)
+}
+
+#[derive(PartialEq)]
+enum Insertion {
+    /// The sequence or the id is in use.
+    Conflict,
+    /// The alert is a new incident that no annotation concerns, so that is open.
+    Complete,
+    /// The caller must derive the triage state of the alert's incident.
+    NeedsTriage,
 }
 
 /// Like [`insert_alert`], without deriving the triage state.
-fn insert_alert_row(transaction: &Transaction, row: &AlertRow) -> Result<bool> {
+fn insert_alert_row(transaction: &Transaction, row: &AlertRow) -> Result<Insertion> {
     let StoredAlert {
         sequence,
         alert,
@@ -333,8 +347,8 @@ fn insert_alert_row(transaction: &Transaction, row: &AlertRow) -> Result<bool> {
     let mut incident = build_incident(transaction, &row.stored)?;
     let neighbors = find_neighbors(transaction, &incident)?;
     incident.id = choose_incident_id(transaction, &row.stored, &neighbors)?;
-    let is_forwarded =
-        !is_episode_muted(&list_entity_mutes(transaction, &alert.entity)?, &row.stored);
+    let mutes = list_entity_mutes(transaction, &alert.entity)?;
+    let is_forwarded = !is_episode_muted(&mutes, &row.stored);
     let row_count = transaction
         .prepare_cached(
             "INSERT OR IGNORE INTO alerts VALUES (?1, ?2, ?1 * ?3, ?7, ?8, ?4, ?5, ?6)",
@@ -350,7 +364,7 @@ fn insert_alert_row(transaction: &Transaction, row: &AlertRow) -> Result<bool> {
             is_forwarded,
         ])?;
     if row_count == 0 {
-        return Ok(false);
+        return Ok(Insertion::Conflict);
     }
     insert_links(transaction, *sequence, alert)?;
     listings::insert_listing(transaction, *sequence, &alert.id)?;
@@ -362,8 +376,16 @@ fn insert_alert_row(transaction: &Transaction, row: &AlertRow) -> Result<bool> {
             "UPDATE annotations SET incident = ? WHERE incident IS NULL AND alert_id = ?",
         )?
         .execute(params![incident.id, alert.id])?;
+    let sql = "SELECT 1 FROM annotations WHERE incident = ?
+               UNION ALL SELECT 1 FROM closed_alerts WHERE alert_id = ?";
+    let needs_triage = !neighbors.is_empty()
+        || !mutes.is_empty()
+        || (transaction.prepare_cached(sql)?).exists(params![incident.id, alert.id])?;
     merge_incident(transaction, incident, neighbors)?;
-    Ok(true)
+    Ok(match needs_triage {
+        true => Insertion::NeedsTriage,
+        false => Insertion::Complete,
+    })
 }
 
 /// Limits the values that a peer chooses to those that JSON and RFC 3339 can hold. One document
