@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
 use hmesh_api::{EvidenceLookup, Lookup, LookupAnswer};
 use hmesh_correlate::RuleSet;
 use parking_lot::Mutex;
@@ -23,10 +22,9 @@ use crate::{AlertStore, StoreError};
 const ROUND_INTERVAL: Duration = Duration::from_secs(8);
 /// The most incidents that one round updates, and the most minor ones besides. The others wait.
 const INCIDENTS_PER_ROUND: [usize; 2] = [512, 128];
-/// For each site.
-const CONCURRENT_LOOKUPS: usize = 8;
-/// New alerts wait for one such transaction.
-const INCIDENTS_PER_TRANSACTION: usize = 4;
+/// The incidents whose lookups share each site's packets, and whose answers share a transaction. New alerts
+/// wait for one such transaction.
+const INCIDENTS_PER_BATCH: usize = 8;
 const MAX_FACTS_PER_KEY: usize = 8192;
 /// The newest events supply the values that no rule of the entity counts, which the samples may lack.
 const MAX_DESCRIBED_EVENTS: usize = 16;
@@ -180,7 +178,7 @@ pub async fn update_incidents(
     let rules = &mesh.get_rules();
     // Skipping a site after its first failure keeps it from prolonging the round.
     let silent_sites = &Mutex::new(BTreeSet::new());
-    let requests = outdated
+    let mut requests = outdated
         .into_iter()
         .map(|(incident, mut sites)| async move {
             sites.retain(|site| !silent_sites.lock().contains(site));
@@ -205,10 +203,9 @@ pub async fn update_incidents(
             }
             (incident.id, answers)
         });
-    let mut batches = (stream::iter(requests).buffer_unordered(CONCURRENT_LOOKUPS))
-        .ready_chunks(INCIDENTS_PER_TRANSACTION);
     let mut answered = Vec::new();
-    while let Some(mut batch) = batches.next().await {
+    while requests.len() > 0 {
+        let mut batch = join_all(requests.by_ref().take(INCIDENTS_PER_BATCH)).await;
         batch.retain_mut(|(id, answers)| {
             answered.extend(answers.iter().map(|(site, _)| (*id, site.clone())));
             answers.retain(|(_, evidence)| evidence.event_count > 0);
