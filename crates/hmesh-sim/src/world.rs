@@ -583,7 +583,7 @@ impl<'a> World<'a> {
                             reason,
                         });
                     }
-                    VerdictOutcome::RevocationsApplied => {}
+                    VerdictOutcome::Duplicate | VerdictOutcome::RevocationsApplied => {}
                 },
                 Output::SingleSource { alert_id, node } => {
                     tracing::info!(alert_id, node, "single source");

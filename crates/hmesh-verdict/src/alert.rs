@@ -394,6 +394,9 @@ pub enum VerdictOutcome {
         /// The self-contained signed verdict.
         proof: Vec<u8>,
     },
+    /// The verdict is valid and changes nothing: an earlier outcome has a verified alert of its episode that
+    /// is not retroactive, and was decided no later. It must not be stored before that outcome.
+    Duplicate,
     /// The verdict failed its check. An unverified alert or finding from the same position is withdrawn.
     Quarantined {
         /// The name of the node whose log holds the verdict.

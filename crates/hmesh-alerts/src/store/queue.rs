@@ -25,6 +25,7 @@ impl Queue {
     pub fn take_batch(&mut self) -> Vec<PendingVerdict> {
         // A quarantine can withdraw an alert, so it changes order with no other verdict.
         let (mut quarantine_count, mut counts_by_rule) = (0, HashMap::<(&str, bool), usize>::new());
+        let mut last_turn = 0;
         let ranks = self.verdicts.iter().enumerate().map(|(index, verdict)| {
             let turn = match &*verdict.outcome {
                 VerdictOutcome::Accepted { alert, .. }
@@ -33,8 +34,11 @@ impl Queue {
                         .entry((&alert.rule, alert.finding))
                         .or_default();
                     *count += 1;
+                    last_turn = last_turn.max(*count);
                     *count
                 }
+                // It follows the alert that has made it redundant.
+                VerdictOutcome::Duplicate => last_turn,
                 VerdictOutcome::Quarantined { .. } | VerdictOutcome::RevocationsApplied => {
                     quarantine_count += 1;
                     0
@@ -57,8 +61,23 @@ mod tests {
     use super::*;
     use crate::store::alerts::find_alert;
     use crate::store::metadata::get_last_sequence;
-    use crate::testing::{build_alert, submit_alert};
+    use crate::testing::{build_alert, build_position, submit_alert};
     use crate::{AlertStore, AlertStoreOptions};
+
+    #[test]
+    fn a_duplicate_overtakes_no_alert() {
+        let (alert, proof) = (build_alert("ops", 1), Vec::new());
+        let mut outcomes = vec![VerdictOutcome::Accepted { alert, proof }; MAX_BATCH_VERDICTS + 1];
+        outcomes.push(VerdictOutcome::Duplicate);
+        let mut queue = Queue::default();
+        (queue.verdicts).extend(outcomes.into_iter().map(|outcome| PendingVerdict {
+            position: build_position(0),
+            outcome: Box::new(outcome),
+            received_at: Default::default(),
+        }));
+        queue.take_batch();
+        assert_eq!(*queue.take_batch()[1].outcome, VerdictOutcome::Duplicate);
+    }
 
     #[tokio::test]
     async fn an_alert_overtakes_the_storm_of_another_rule_and_a_flush_commits_both() {

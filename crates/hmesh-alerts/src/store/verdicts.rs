@@ -111,6 +111,7 @@ pub fn store_verdicts(
                 )?;
                 withdraw_alert(transaction, verdict.position, reason)?;
             }
+            VerdictOutcome::Duplicate => _ = mark_accepted(transaction, verdict.position)?,
             VerdictOutcome::RevocationsApplied => {}
         }
         final_positions.extend(is_final.then_some(verdict.position));

@@ -20,6 +20,7 @@ mod control_transfer;
 mod copies;
 mod dated_lines;
 mod deferral;
+mod duplicate_reports;
 mod expiry;
 mod failover;
 mod feeds;

@@ -11,7 +11,7 @@ const FORGER: HostIndex = 0;
 
 impl Fleet {
     /// Makes `host` sign `body` and append it to its own verdict log.
-    fn log_verdict(&mut self, host: HostIndex, body: VerdictBody) {
+    pub(super) fn log_verdict(&mut self, host: HostIndex, body: VerdictBody) {
         self.apply_input(host, |mesh, now| {
             mesh.advance_clock(now);
             mesh.context.append_entries(
@@ -22,7 +22,7 @@ impl Fleet {
         });
     }
 
-    fn list_quarantine_reasons(&self) -> Vec<String> {
+    pub(super) fn list_quarantine_reasons(&self) -> Vec<String> {
         (self.hosts[self.console].outcomes.values())
             .filter_map(|outcome| match outcome {
                 VerdictOutcome::Quarantined { reason, .. } => Some(reason.clone()),
@@ -32,7 +32,7 @@ impl Fleet {
     }
 
     /// Submits the events `0..threshold`, a third to each of `origins`.
-    fn submit_large_episode(&mut self, key: &Key, origins: [HostIndex; 3]) {
+    pub(super) fn submit_large_episode(&mut self, key: &Key, origins: [HostIndex; 3]) {
         let share = get_rule(key).threshold() as u32 / 3;
         for (origin, index) in origins.into_iter().zip(0..) {
             self.submit_events(origin, key, index * share..(index + 1) * share);
@@ -164,6 +164,7 @@ fn the_console_completes_a_large_verdict_from_every_site_involved() {
         fleet.submit_events(FORGER, &key, 0..event_count as u32);
         fleet.expect_alert(&key, 15_000);
         let outcomes = fleet.hosts[fleet.console].outcomes.values();
+        let outcomes = outcomes.filter(|outcome| **outcome != VerdictOutcome::Duplicate);
         for outcome in outcomes.filter(|outcome| outcome.is_final()) {
             let VerdictOutcome::Accepted { alert, proof } = outcome else {
                 panic!("{outcome:?}")

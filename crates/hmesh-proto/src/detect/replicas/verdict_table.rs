@@ -37,6 +37,8 @@ pub struct VerdictTable {
     awaiting_rule: Coverage,
     /// The hashes of recently reported verdicts.
     reported_hashes: BTreeSet<[u8; 32]>,
+    /// The number of calls of [`Self::forget_reports`].
+    pub report_generation: u64,
     /// On a console, the verdicts that the driver has been given, and those that it has made durable.
     submitted: Coverage,
     committed: Coverage,
@@ -138,6 +140,7 @@ impl VerdictTable {
 
     /// Lets every notice be reported once more, because a revocation or a pack may have changed its outcome.
     pub fn forget_reports(&mut self) {
+        self.report_generation += 1;
         self.reported_hashes.clear();
     }
 

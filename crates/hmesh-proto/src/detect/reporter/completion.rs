@@ -11,9 +11,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hmesh_api::ConnectionId;
 use hmesh_identity::SiteId;
+use hmesh_verdict::alert::VerdictOutcome;
 use hmesh_verdict::{CheckedVerdict, MAX_EXPORTED_BYTES};
 
-use super::Reporter;
+use super::marked_alerts::AlertId;
+use super::reported_episodes::{Decision, Precedence};
+use super::{Reporter, send_outcome};
 use crate::context::Context;
 use crate::detect::proof_server::pages::{PAGE_TIMEOUT_MS, PageCursor, is_page_overdue};
 use crate::detect::replicas::Replicas;
@@ -31,6 +34,8 @@ const MAX_JOB_FACTS: usize = 2_000_000;
 const MAX_LISTED_FACTS: usize = 2048;
 /// Longer than a gateway defers a head by default.
 const FIRST_ATTEMPT_MS: i64 = 10_000;
+/// A later verdict of an episode waits this much longer, in which the first is usually completed.
+const LATER_VERDICT_DELAY_MS: i64 = 3000;
 /// The last of these attempts comes after about two weeks.
 const MAX_ATTEMPTS: u32 = 17;
 
@@ -125,20 +130,50 @@ pub struct Completions {
     waiting: BTreeMap<u8, BTreeSet<(i64, Target, u32)>>,
     /// The waiting and running targets, with whether each is still needed.
     pending: BTreeMap<Target, bool>,
+    /// The pending samples that are not fetched if another verdict of their episode makes them redundant.
+    optional_samples: BTreeMap<Position, (AlertId, Decision)>,
+    /// The pending samples whose sources are checked only if their completion may replace the listed verdict.
+    pub unreported_samples: BTreeSet<Position>,
     jobs: Vec<CompletionJob>,
     /// The oldest is first.
     fetched: VecDeque<Fetched>,
 }
 
 impl Completions {
-    pub fn add_verdict(&mut self, verdict: &CheckedVerdict, position: Position, clock_ms: i64) {
+    /// Schedules the completion of a sample. Without a `precedence`, no other verdict makes it redundant.
+    pub fn add_verdict(
+        &mut self,
+        verdict: &CheckedVerdict,
+        position: Position,
+        precedence: Option<Precedence>,
+        clock_ms: i64,
+    ) {
         let (level, target) = (verdict.body.build_header().level, Target::Sample(position));
-        self.pending.insert(target, true);
-        (self.waiting.entry(level).or_default()).insert((clock_ms + FIRST_ATTEMPT_MS, target, 0));
+        let was_needed = self.pending.insert(target, true) == Some(true);
+        if precedence.is_none() {
+            self.optional_samples.remove(&position);
+        } else if !was_needed {
+            let id = verdict.body.get_episode().get_id();
+            (self.optional_samples).insert(position, (id, Decision::new(verdict, position)));
+        }
+        let due_ms = match precedence {
+            Some(Precedence::Later) => clock_ms + FIRST_ATTEMPT_MS + LATER_VERDICT_DELAY_MS,
+            _ => clock_ms + FIRST_ATTEMPT_MS,
+        };
+        (self.waiting.entry(level).or_default()).insert((due_ms, target, 0));
+    }
+
+    fn remove_target(&mut self, target: Target) {
+        self.pending.remove(&target);
+        if let Target::Sample(position) = target {
+            self.optional_samples.remove(&position);
+            self.unreported_samples.remove(&position);
+        }
     }
 
     /// Fetches `target` now, unless an attempt is scheduled.
     pub fn request_target(&mut self, level: u8, target: Target, clock_ms: i64) {
+        self.optional_samples.remove(&target.get_position());
         if self.pending.insert(target, true).is_none() {
             (self.waiting.entry(level).or_default()).insert((clock_ms, target, 0));
         }
@@ -250,12 +285,20 @@ impl Reporter {
         while self.completions.jobs.len() < CONCURRENT_JOBS
             && let Some((_, target, attempt)) = self.completions.pop_due(context.clock_ms)
         {
-            let is_needed = self.completions.pending.get(&target) == Some(&true);
+            let mut is_needed = self.completions.pending.get(&target) == Some(&true);
+            if let (true, Target::Sample(position)) = (is_needed, target)
+                && let Some(&(id, decision)) = self.completions.optional_samples.get(&position)
+                && self.get_episodes(replicas).classify_verdict(&id, decision)
+                    == Precedence::Redundant
+            {
+                send_outcome(context, position, VerdictOutcome::Duplicate);
+                is_needed = false;
+            }
             let bytes = is_needed.then(|| context.logs.read_entry(target.get_position()));
             let Some(Ok(verdict)) =
                 (bytes.flatten()).map(|bytes| context.check_alert_or_finding(&bytes))
             else {
-                self.completions.pending.remove(&target);
+                self.completions.remove_target(target);
                 continue;
             };
             // Only the first attempt relies on the decider's list of sites.
@@ -353,6 +396,9 @@ impl Reporter {
         if let Some(verdict) = verdict
             && let Some(bytes) = context.logs.read_entry(position)
         {
+            if self.completions.unreported_samples.remove(&position) {
+                (self.source_checks).add_verdict(&job.verdict, position, context.clock_ms);
+            }
             let needs_confirmation = !verdict.is_confirmed;
             self.emit_alert(context, replicas, (position, bytes), verdict);
             if let Some(fetched) = self

@@ -4,15 +4,17 @@ mod completion;
 mod followed;
 mod marked_alerts;
 mod recheck_schedule;
+mod reported_episodes;
 mod single_source;
 
 use hmesh_api::{Output, ReportPause};
 use hmesh_identity::{NodeId, Role, SiteId};
 use hmesh_verdict::alert::VerdictOutcome;
-use hmesh_verdict::{CheckedVerdict, Verdict, build_export, has_later_version};
+use hmesh_verdict::{CheckedVerdict, Verdict, build_export, has_later_version, read_episode};
 
 use self::completion::{Completions, Target};
 use self::followed::{Confirmation, Followers};
+use self::reported_episodes::{Decision, Precedence, ReportedEpisodes};
 use self::single_source::SourceChecks;
 use crate::context::{Context, ReportQueue};
 use crate::detect::decider::{Decider, Tier};
@@ -29,6 +31,8 @@ pub struct Reporter {
     completions: Completions,
     followers: Followers,
     source_checks: SourceChecks,
+    /// Empty except on a console.
+    episodes: ReportedEpisodes,
 }
 
 /// Whether this process lists the alerts in the logs of `site`.
@@ -55,36 +59,53 @@ fn may_cite_revoked_key(context: &mut Context, bytes: &[u8]) -> bool {
             .is_ok_and(|verdict| verdict.cites_revoked_key(&mut context.logs.trust))
 }
 
-fn send_outcome(
-    context: &mut Context,
-    replicas: &mut Replicas,
-    position: Position,
-    verdict: &CheckedVerdict,
-    proof: Vec<u8>,
-) {
-    let is_rule_known = context.is_rule_known(&verdict.rule_digest);
-    let mut alert = verdict.build_alert(is_rule_known);
-    alert.retroactive = context.is_retroactive(verdict);
-    if !is_rule_known {
-        replicas.verdicts.await_rule(position);
-    }
+fn has_revoked_signer(context: &Context, verdict: &CheckedVerdict) -> bool {
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
-    alert.revoked = verdict.follows_revoked_evidence
-        || (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));
-    let outcome = match alert.finding {
-        true => VerdictOutcome::Finding {
-            finding: alert,
-            proof,
-        },
-        false => VerdictOutcome::Accepted { alert, proof },
-    };
-    context.outputs.push_back(Output::Verdict {
-        position,
-        outcome: Box::new(outcome),
-    });
+    (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer))
+}
+
+fn send_outcome(context: &mut Context, position: Position, outcome: VerdictOutcome) {
+    let outcome = Box::new(outcome);
+    (context.outputs).push_back(Output::Verdict { position, outcome });
 }
 
 impl Reporter {
+    fn send_alert(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        position: Position,
+        verdict: &CheckedVerdict,
+        proof: Vec<u8>,
+    ) {
+        let is_rule_known = context.is_rule_known(&verdict.rule_digest);
+        let mut alert = verdict.build_alert(is_rule_known);
+        alert.retroactive = context.is_retroactive(verdict);
+        alert.revoked = verdict.follows_revoked_evidence || has_revoked_signer(context, verdict);
+        if !is_rule_known {
+            replicas.verdicts.await_rule(position);
+        } else if context.identity.role == Role::Console && !alert.finding {
+            self.get_episodes(replicas).record_alert(
+                verdict.body.get_episode().get_id(),
+                Decision::new(verdict, position),
+                alert.verified && !alert.retroactive,
+            );
+        }
+        let outcome = match alert.finding {
+            true => VerdictOutcome::Finding {
+                finding: alert,
+                proof,
+            },
+            false => VerdictOutcome::Accepted { alert, proof },
+        };
+        send_outcome(context, position, outcome);
+    }
+
+    fn get_episodes(&mut self, replicas: &Replicas) -> &mut ReportedEpisodes {
+        (self.episodes).check_generation(replicas.verdicts.report_generation);
+        &mut self.episodes
+    }
+
     /// Reports the alert of `verdict`, with what has been fetched for it and what it follows.
     fn emit_alert(
         &mut self,
@@ -115,7 +136,7 @@ impl Reporter {
             );
             (verdict.facts).retain(|proven| sample.contains(proven.fact.source.into()));
         }
-        send_outcome(context, replicas, position, &verdict, proof);
+        self.send_alert(context, replicas, position, &verdict, proof);
     }
 
     /// Checks one slice of the alerts whose followed verdicts have changed. Returns whether there were any.
@@ -159,16 +180,20 @@ impl Reporter {
             .collect();
         for (queue, position) in &positions {
             if position.log.stream == Stream::Control {
-                context.outputs.push_back(Output::Verdict {
-                    position: *position,
-                    outcome: Box::new(VerdictOutcome::RevocationsApplied),
-                });
+                send_outcome(context, *position, VerdictOutcome::RevocationsApplied);
             } else if let Some(entry) = context.logs.read_entry(*position)
                 && (matches!(queue, ReportQueue::Live | ReportQueue::Backlog)
                     || may_cite_revoked_key(context, &entry))
             {
                 if *queue != ReportQueue::Reopening {
-                    self.report_verdict(context, replicas, ring, decider, *position, entry);
+                    self.report_verdict(
+                        context,
+                        replicas,
+                        ring,
+                        decider,
+                        (*queue, *position),
+                        entry,
+                    );
                 } else if let Ok(verdict) = context.check_alert_or_finding(&entry)
                     && verdict.has_revoked_evidence
                     && !context.logs.is_invalid_or_revoked(*position)
@@ -186,7 +211,7 @@ impl Reporter {
         replicas: &mut Replicas,
         ring: &mut RingOwner,
         decider: &mut Decider,
-        position: Position,
+        (queue, position): (ReportQueue, Position),
         bytes: Vec<u8>,
     ) {
         if context.identity.role == Role::Console && !has_later_version(&bytes) {
@@ -222,17 +247,13 @@ impl Reporter {
                 if verdict.has_revoked_evidence && context.identity.role == Role::Node {
                     decider.reopen_site_episode(context, replicas, verdict.body.get_episode());
                 }
-                let is_sample = !verdict.is_complete && !verdict.has_rule_summary;
-                if is_sample && context.identity.role == Role::Console {
-                    self.completions
-                        .add_verdict(&verdict, position, context.clock_ms);
-                }
-                if context.identity.role == Role::Console && !verdict.body.is_finding {
-                    (self.source_checks).add_verdict(&verdict, position, context.clock_ms);
-                }
                 (self.followers).wake_followers(verdict.body.get_episode().get_id());
                 self.completions.remove_fetched(position);
-                self.emit_alert(context, replicas, (position, bytes), verdict);
+                if context.identity.role != Role::Console
+                    || self.schedule_checks(context, replicas, (queue, position), &verdict)
+                {
+                    self.emit_alert(context, replicas, (position, bytes), verdict);
+                }
             }
             Err(reason) => {
                 context.count_drop("verdict_false");
@@ -241,15 +262,53 @@ impl Reporter {
                     .get_origin(position.log)
                     .map(|origin| origin.name.clone())
                     .unwrap_or_default();
-                context.outputs.push_back(Output::Verdict {
-                    position,
-                    outcome: Box::new(VerdictOutcome::Quarantined {
-                        origin,
-                        reason,
-                        voided_alert_id,
-                    }),
-                });
+                if let Some(episode) = read_episode(&bytes) {
+                    self.episodes.forget_episode(&episode.get_id());
+                }
+                let outcome = VerdictOutcome::Quarantined {
+                    origin,
+                    reason,
+                    voided_alert_id,
+                };
+                send_outcome(context, position, outcome);
             }
         }
+    }
+
+    /// Schedules a console's further checks of the valid `verdict`. Returns whether its alert can change the store now.
+    fn schedule_checks(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        (queue, position): (ReportQueue, Position),
+        verdict: &CheckedVerdict,
+    ) -> bool {
+        // After a revocation, the store must see the verdict that it lists.
+        let may_be_redundant = queue != ReportQueue::Revocation
+            && !verdict.body.is_finding
+            && context.is_rule_known(&verdict.rule_digest)
+            && !has_revoked_signer(context, verdict);
+        let id = verdict.body.get_episode().get_id();
+        let precedence = may_be_redundant.then(|| {
+            (self.get_episodes(replicas)).classify_verdict(&id, Decision::new(verdict, position))
+        });
+        if precedence == Some(Precedence::Redundant) {
+            self.source_checks.record_examined(position);
+            send_outcome(context, position, VerdictOutcome::Duplicate);
+            return false;
+        }
+        if !verdict.is_complete && !verdict.has_rule_summary {
+            (self.completions).add_verdict(verdict, position, precedence, context.clock_ms);
+            // An unverified alert replaces none.
+            if matches!(precedence, Some(Precedence::Earlier | Precedence::Later)) {
+                self.completions.unreported_samples.insert(position);
+                self.source_checks.record_examined(position);
+                return false;
+            }
+        }
+        if !verdict.body.is_finding {
+            (self.source_checks).add_verdict(verdict, position, context.clock_ms);
+        }
+        true
     }
 }

@@ -451,9 +451,14 @@ impl Default for SourceChecks {
 }
 
 impl SourceChecks {
+    /// Keeps a restart from scheduling checks of the verdict at `position`.
+    pub fn record_examined(&mut self, position: Position) {
+        (self.schedules.iter_mut()).for_each(|schedule| schedule.record_examined(position));
+    }
+
     /// Schedules the checks of `verdict`.
     pub fn add_verdict(&mut self, verdict: &CheckedVerdict, position: Position, clock_ms: i64) {
-        (self.schedules.iter_mut()).for_each(|schedule| schedule.record_examined(position));
+        self.record_examined(position);
         if let Some(sources) = classify_sources(verdict) {
             self.schedules[sources as usize].add_alert(position, clock_ms);
         }
