@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hmesh_api::{Channel, NetworkCommand, Scope};
 use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
-use hmesh_net::{NetworkConfig, Transport, TransportEvent};
+use hmesh_net::{AdaptiveTransport, NetworkConfig, Transport, TransportEvent};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 
@@ -135,6 +135,34 @@ async fn a_connection_takes_tcp_while_udp_is_blocked_or_its_mtu_is_small_and_the
         peers.exchange_messages().await;
     };
     tokio::join!(run_case(0), run_case(1100));
+}
+
+#[tokio::test]
+async fn transports_on_their_own_threads_open_and_use_a_tunnel() {
+    let mut peers = Peers::start(&issue_credentials(PORT + 1), 0).await;
+    peers.dial_listener();
+    let [mut dialler, mut listener] = [peers.dialler, peers.listener].map(|transport| {
+        let mut transport = AdaptiveTransport::new(transport);
+        for _ in 0..10_000 {
+            transport.execute(NetworkCommand::Probe {
+                address: peers.relay_address,
+                scope: Scope::Site,
+                payload: vec![0],
+            });
+        }
+        transport.review_packet_rate(std::time::Instant::now() + Duration::from_secs(2));
+        assert!(transport.has_worker());
+        transport
+    });
+    dialler.execute(NetworkCommand::Send {
+        connection: DIALLED,
+        channel: Channel::Live,
+        payload: vec![7; 100_000],
+    });
+    let receive_message =
+        async { while !matches!(listener.next_event().await, TransportEvent::Message { .. }) {} };
+    (tokio::time::timeout(TIMEOUT, receive_message).await).unwrap();
+    assert_eq!(listener.get_metrics().accepted_tunnel_count, 1);
 }
 
 #[tokio::test]
