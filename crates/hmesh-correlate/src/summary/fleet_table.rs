@@ -18,7 +18,7 @@ use super::record_store::{
     FeedRecord, PartLevels, RecordId, RecordStore, get_shard, iter_levels, visit_parts,
     visit_selected,
 };
-use super::totals_cache::{TotalsCache, add_to_totals};
+use super::totals_cache::{Totals, TotalsCache, add_to_totals};
 use crate::entity_map::LOOKUPS_PER_PREFETCH;
 use crate::{CompactBytes, Episode, EvidenceIndex, Key, hash_entity};
 
@@ -158,6 +158,16 @@ fn check_body(
 /// Whether an owner with `plan` accepts `body`.
 pub(super) fn is_valid_body(plan: &SummaryPlan, day: i32, body: &[u8]) -> bool {
     check_body(plan, (day, body), false).is_some()
+}
+
+/// Whether an entity with `totals` may meet the condition of a rule, together with the `defaults` of previews.
+fn may_hold(stages: &[StageBound], totals: &Totals, defaults: &[Item], looks_ahead: bool) -> bool {
+    let mut totals = Cow::Borrowed(totals);
+    for item in defaults {
+        *totals.to_mut()[item.counter].get_or_insert(0.0) +=
+            item.content.get_amount().unwrap_or(0.0);
+    }
+    compute_share(stages, 0, &totals, looks_ahead) >= 1.0
 }
 
 /// The records of one entity.
@@ -552,11 +562,10 @@ impl FleetTable {
         cached.copy_totals(&mut self.totals);
         remaining.retain(|&mut (_, index)| {
             let (rule, stages) = (&self.plan.rules.rules()[index], &self.plan.stages[index]);
-            if (self.previews.iter_items(&stages[0], &read_times).next()).is_some() {
-                return true;
-            }
             let end_ms = changed_times.end + rule.horizon_ms() - 1;
-            if compute_share(stages, 0, &self.totals, end_ms > early_from_ms) < 1.0 {
+            let evidence_times = changed_times.start - rule.horizon_ms()..end_ms;
+            let defaults = self.previews.select_items(stages, &evidence_times);
+            if !may_hold(stages, &self.totals, &defaults, end_ms > early_from_ms) {
                 return false;
             }
             let key = Key {
@@ -564,7 +573,8 @@ impl FleetTable {
                 entity: entity.clone(),
             };
             let timespan_ms = rule.timespan_ms();
-            let last_ms = end_ms.min(cached.get_end_ms()) - 1;
+            let ends_ms = defaults.iter().map(|item| item.end_ms);
+            let last_ms = end_ms.min(ends_ms.fold(cached.get_end_ms(), i64::max)) - 1;
             !(changed_times.start.div_euclid(timespan_ms)..=last_ms.div_euclid(timespan_ms))
                 .all(|window| is_decided(&rule.get_episode(&key, window * timespan_ms)))
         });
@@ -605,12 +615,7 @@ impl FleetTable {
             let times = changed_times.start..changed_times.end + rule.horizon_ms() - 1;
             let evidence_times = times.start - rule.horizon_ms()..times.end;
             let defaults = self.previews.select_items(stages, &evidence_times);
-            let mut totals = Cow::Borrowed(&totals[..]);
-            for item in &defaults {
-                *totals.to_mut()[item.counter].get_or_insert(0.0) +=
-                    item.content.get_amount().unwrap_or(0.0);
-            }
-            if compute_share(stages, 0, &totals, times.end > early_from_ms) < 1.0 {
+            if !may_hold(stages, totals, &defaults, times.end > early_from_ms) {
                 continue;
             }
             view.collect_items(&stages[0], &evidence_times, &mut self.items);

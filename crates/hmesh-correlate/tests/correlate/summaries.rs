@@ -386,6 +386,26 @@ fn a_change_reads_no_record_while_its_key_is_far_below_the_threshold_or_decided(
 }
 
 #[test]
+fn cached_totals_also_serve_beside_the_default_of_a_preview() {
+    let rules = compile_rule(
+        "type: event_count, rules: [a], group-by: [source.ip], timespan: 7d, condition: {gte: 50}",
+    );
+    let (mut ring, mut origins) = (Ring::new(&rules), Origins::new(&rules));
+    let defaults = PreviewDefaults {
+        days: get_day(START_MS)..get_day(START_MS) + 1,
+        amounts: [(0, 10.0)].into(),
+    };
+    let vessel = ring.owner.open_feed();
+    ring.owner.set_preview_defaults((vessel, 0), defaults);
+    for node in 0..40 {
+        assert!(ring.watches.is_empty());
+        ring.add_facts(&build_event(&mut origins, (node, START_MS), 1), ALL_SLOTS);
+        ring.deliver_batches(&mut ChaCha8Rng::seed_from_u64(0));
+    }
+    assert_eq!((ring.watches.len(), ring.owner.get_read_count()), (1, 3));
+}
+
+#[test]
 fn the_cached_totals_of_a_long_rule_follow_the_later_days_of_a_short_one() {
     let correlations = [("short", "a", "1d", 2), ("long", "b", "7d", 50)].map(|(name, listed, timespan, count)| {
         format_rule(name, &format!(
