@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hmesh_correlate::{
     Contribution, Episode, Fact, Observation, ObservationOrigin, RuleSet, Source, Witness,
 };
-use hmesh_identity::{Identity, Role, SignedMessage};
+use hmesh_identity::{Identity, Role, SignedMessage, SiteId};
 
 use super::signed_rule::{
     RuleDigest, compute_directory_digest, compute_renamed_digest, compute_undated_digest,
@@ -49,6 +49,14 @@ impl VerdictBody {
     /// Returns the decided episode.
     pub fn get_episode(&self) -> Episode {
         self.rule.get_episode(&self.key, self.time_ms)
+    }
+
+    /// Returns the site of the witness, if the verdict names only one.
+    pub fn find_single_site(&self) -> Option<SiteId> {
+        self.sites
+            .first()
+            .copied()
+            .filter(|_| self.sites.len() == 1)
     }
 
     /// Returns a fact that stands for `observation` while the rule's listed rules are unknown.

@@ -160,6 +160,32 @@ fn an_altered_proof_is_refused_and_requested_again() {
 }
 
 #[test]
+fn an_unlogged_sample_of_a_feed_servers_own_site_cancels_no_episode_of_other_sites() {
+    let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 1), ("port-c", 1)]);
+    let key = build_key(SMALL_RULE, "target");
+    for host in [0, 1] {
+        fleet.suppress_own_verdicts(host);
+        fleet.submit_events(host, &key, host as u32..host as u32 + 1);
+    }
+    fleet.run_for(1000);
+    let body = build_verdict(&key, fleet.prove_own_evidence(&[0, 1]));
+    fleet.submit_events(2, &key, 2..4);
+    fleet.submit_events(3, &key, 4..5);
+    for owner in [2, 3] {
+        let (site, feed) = fleet.get_feed(SERVER, owner);
+        let mesh = fleet.get_mesh(owner);
+        let connection = mesh.ring.get_feed_link(site).unwrap();
+        let node = mesh.context.links.get_peer(connection).unwrap().node;
+        let server = usize::from(fleet.get_identity(1).node == node);
+        let verdict = body.clone().sign(&fleet.get_credentials(server));
+        let reply = SummaryReply::Verdict(Priority::Live, verdict.into());
+        let message = Message::SummaryReply(site, feed, reply);
+        fleet.inject_payload(server, owner, Payload::Message(message));
+    }
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
 fn a_valid_verdict_that_a_feed_server_signs_but_never_logs_cancels_nothing() {
     let mut fleet = start_fleet();
     let key = build_key(SMALL_RULE, "target");

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::task::Poll;
 
-use hmesh_correlate::{Engine, Episode, Key, Score, ScoreQuery};
+use hmesh_correlate::{Engine, Episode, Score, ScoreQuery};
+use hmesh_identity::SiteId;
 use hmesh_verdict::{CheckedVerdict, VerdictBody};
 
 use super::candidate::{Decider, Tier};
@@ -12,6 +13,7 @@ use crate::context::Context;
 use crate::detect::attestation::is_attestation_valid;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
+use crate::fleet::summaries::continue_sample_score;
 use crate::link::SubscriptionKey;
 use crate::log::Position;
 use crate::wire::Attestation;
@@ -52,9 +54,9 @@ fn find_checking_engine<'a>(
 /// This node's scores at the times of an episode's sampled verdicts, during one [`poll_decided`].
 #[derive(Default)]
 pub struct SampleCheck {
-    /// By the first and the last time that was read.
-    scores: BTreeMap<(i64, i64), Score>,
-    running: Option<ScoreQuery>,
+    /// By the first and the last time that was read, and the verdict's single site.
+    scores: BTreeMap<(i64, i64, Option<SiteId>), Score>,
+    running: Option<(ScoreQuery, Option<SiteId>)>,
 }
 
 impl SampleCheck {
@@ -62,21 +64,22 @@ impl SampleCheck {
     fn continue_score(
         &mut self,
         engine: &mut Engine,
-        key: &Key,
-        times_ms: (i64, i64),
+        body: &VerdictBody,
+        since_ms: i64,
     ) -> Option<&Score> {
-        if !self.scores.contains_key(&times_ms) {
+        let scope = (since_ms, body.time_ms, body.find_single_site());
+        if !self.scores.contains_key(&scope) {
             // Verdicts that arrive meanwhile do not restart the running query.
-            let query = self.running.get_or_insert_with(|| {
-                let mut query = ScoreQuery::new(key.clone(), times_ms.1);
-                query.since_ms = times_ms.0;
-                query
+            let (query, single_site) = self.running.get_or_insert_with(|| {
+                let mut query = ScoreQuery::new(body.key.clone(), body.time_ms);
+                query.since_ms = since_ms;
+                (query, scope.2)
             });
-            let score = engine.continue_score(query, &|_| true)?;
-            self.scores.insert((query.since_ms, query.at_ms), score);
+            let score = continue_sample_score(engine, query, *single_site)?;
+            (self.scores).insert((query.since_ms, query.at_ms, *single_site), score);
             self.running = None;
         }
-        self.scores.get(&times_ms)
+        self.scores.get(&scope)
     }
 }
 
@@ -109,8 +112,7 @@ pub(super) fn poll_decided(
             if let Some(engine) = find_checking_engine(context, replicas, ring, tier, body) {
                 // The times of the witness nearly always suffice, and a busy key has far more in its horizon.
                 for since_ms in [body.oldest_ms, i64::MIN] {
-                    let times_ms = (since_ms, body.time_ms);
-                    let Some(score) = check.continue_score(engine, &body.key, times_ms) else {
+                    let Some(score) = check.continue_score(engine, body, since_ms) else {
                         return Poll::Pending;
                     };
                     if score.confirms_score(body.score) {
@@ -159,6 +161,7 @@ impl Decider {
         // other sites, whose evidence it cannot withhold.
         let is_corroborated = Some(verdict.decider.node) != server
             || (verdict.facts.iter()).all(|proven| proven.origin.site == site)
+                && (verdict.is_complete || verdict.body.find_single_site() == Some(site))
             || attestation.is_some_and(|attestation| {
                 is_attestation_valid(context, (site, &verdict.decider), &bytes, attestation)
             });
@@ -192,8 +195,8 @@ impl Decider {
             self.candidates.get(&key)?;
             let mut query = ScoreQuery::new(body.key.clone(), body.time_ms);
             (query.since_ms, query.max_reads_per_call) = (body.oldest_ms, MAX_IMMEDIATE_READS);
-            find_checking_engine(context, replicas, ring, tier, body)?
-                .continue_score(&mut query, &|_| true)
+            let engine = find_checking_engine(context, replicas, ring, tier, body)?;
+            continue_sample_score(engine, &mut query, body.find_single_site())
         };
         let is_proven = is_verdict_acceptable(context, verdict)
             && !context.logs.trust.is_revoked(&verdict.decider)

@@ -25,6 +25,7 @@ pub use self::held::ExportCursor;
 pub use self::held::{HeldSummaries, SAVE_INTERVAL_MS};
 pub use self::key_server::ServedWatch;
 pub use self::owner::{Delivery, SummaryOwner};
+pub use self::sample_check::continue_sample_score;
 pub use self::server::SummaryServer;
 #[cfg(test)]
 pub use self::update_queue::UpdateQueue;

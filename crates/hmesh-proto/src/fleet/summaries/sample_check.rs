@@ -5,17 +5,30 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_correlate::{Engine, ScoreQuery};
+use hmesh_correlate::{Engine, Score, ScoreQuery};
 use hmesh_identity::SiteId;
 use hmesh_verdict::VerdictBody;
 
 use crate::wire::{KeySelector, SummaryRequest};
+
+/// Continues `query`, which checks a sampled verdict. If that names a `single_site`, only the facts of that site
+/// count, because its server's own verdict needs no attestation.
+pub fn continue_sample_score(
+    engine: &mut Engine,
+    query: &mut ScoreQuery,
+    single_site: Option<SiteId>,
+) -> Option<Score> {
+    engine.continue_score(query, &|source| {
+        single_site.is_none_or(|site| site.0 == source.site)
+    })
+}
 
 pub struct SampleCheck {
     /// Names its requests, like those of a watch.
     pub id: u64,
     selector: KeySelector,
     score: f64,
+    single_site: Option<SiteId>,
     /// The sites that owe a page, and whether each has been sent the selector.
     pending_sites: BTreeMap<SiteId, bool>,
 }
@@ -29,6 +42,7 @@ impl SampleCheck {
             id,
             selector,
             score: body.score,
+            single_site: body.find_single_site(),
             pending_sites: body.sites.iter().map(|site| (*site, false)).collect(),
         }
     }
@@ -71,10 +85,7 @@ impl SampleCheck {
         let KeySelector { key, times_ms, .. } = &self.selector;
         let mut query = ScoreQuery::new(key.clone(), times_ms.end - 1);
         query.since_ms = times_ms.start;
-        Some(
-            engine
-                .continue_score(&mut query, &|_| true)?
-                .confirms_score(self.score),
-        )
+        let score = continue_sample_score(engine, &mut query, self.single_site)?;
+        Some(score.confirms_score(self.score))
     }
 }
