@@ -229,6 +229,60 @@ fn a_false_sample_cancels_nothing_although_the_last_owner_leaves_its_check_to_th
     }
 }
 
+#[test]
+fn a_busy_key_is_decided_from_its_newest_pages() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
+    let key = fleet.find_key_with_ring_rank(OWNER, 0, SMALL_RULE);
+    fleet.network.isolated.insert(HOLDER);
+    fleet.run_for(REPAIR_MS);
+    // The pages of the quieter site reach further back.
+    for first_id in (0..30_000).step_by(100) {
+        fleet.log_unthinned_events(OWNER, (&key, Some("first")), first_id..first_id + 10);
+        fleet.log_unthinned_events(
+            HOLDER,
+            (&key, Some("second")),
+            first_id + 10..first_id + 100,
+        );
+    }
+    fleet.run_for(REPAIR_MS);
+    fleet.restart_host(OWNER);
+    fleet.network.isolated.clear();
+    fleet.expect_alert(&key, REPAIR_MS);
+    let fact_count = count_received_facts(&mut fleet);
+    assert!(fact_count < 15_000, "{fact_count} of 30,000 facts");
+}
+
+#[test]
+fn few_episodes_whose_samples_name_an_unreachable_site_are_watched_at_a_time() {
+    let (mut fleet, mut keys) = (start_fleet(), build_keys(300, 4));
+    fleet.run_for(REPAIR_MS);
+    keys.retain(|key| fleet.get_mesh(OWNER).ring.get_ring_rank(key) == Some(0));
+    submit_to_keys(&mut fleet, HOLDER, &keys, 0..3);
+    fleet.run_until(TIMELY_MS, |fleet| {
+        let owner = fleet.get_mesh(OWNER).ring.get_summaries().unwrap();
+        owner.get_watches().count_watches() == keys.len()
+    });
+    let origins = [HOLDER, 2].map(|host| fleet.get_credentials(host));
+    for key in &keys {
+        let pieces = [0, 1].map(|id| sign_events(&origins[id as usize], key, id..id + 1));
+        let mut body = build_verdict(key, build_proof(&pieces));
+        body.sites
+            .insert(hmesh_identity::SiteId::from_name("absent"));
+        let verdict = body.sign(&origins[1]).into();
+        inject_reply(&mut fleet, SummaryReply::Verdict(Priority::Live, verdict));
+    }
+    fleet.run_until(TIMELY_MS, |fleet| {
+        fleet.get_mesh(OWNER).context.counters.watches > 0
+    });
+    fleet.run_for(200);
+    assert_eq!(fleet.get_mesh(OWNER).context.counters.watches, 16);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(
+        fleet.get_mesh(OWNER).context.counters.watches,
+        keys.len() as u64
+    );
+}
+
 const NESTED_RULES: &str = "
 {title: failure, name: failure, detection: {selection: {event.action: failure}, condition: selection}}
 ---

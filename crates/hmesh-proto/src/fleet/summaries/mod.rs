@@ -5,12 +5,13 @@
 //! | --- | --- | --- |
 //! | `held` | | a site's summaries, kept up to date and saved |
 //! | `server`, `served_feed` | `owner` | the feed of summaries: all records, newest first, and then their changes |
-//! | `key_server` | `watches`, `watch_queues`, `watch_requests` | a *watch*: the stored and the new facts of one candidate |
+//! | `key_server` | `watches`, `watch_queues`, `watch_requests`, `page_buffers` | a *watch*: the stored and the new facts of one candidate |
 //! | `key_server` | `sample_check` | the facts that confirm a sampled verdict |
 
 mod held;
 mod key_server;
 mod owner;
+mod page_buffers;
 mod queries;
 mod sample_check;
 mod served_feed;

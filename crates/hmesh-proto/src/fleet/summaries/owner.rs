@@ -268,6 +268,9 @@ impl SummaryOwner {
                     .repeat_watches(site, context.clock_ms - RECENT_EVENT_MS);
             }
         }
+        for id in self.watches.buffers.list_ids() {
+            self.insert_page((id, Vec::new()), context.clock_ms);
+        }
         let default_sites = self.list_feed_sites(&self.table.list_default_feeds());
         if !std::mem::replace(&mut self.default_sites, default_sites).is_subset(&self.default_sites)
         {
@@ -365,7 +368,7 @@ impl SummaryOwner {
                     return None;
                 };
                 context.counters.feed_facts[priority as usize] += facts.len() as u64;
-                self.insert_facts(context, site, &facts, page);
+                self.insert_facts(context, site, facts, page);
                 let is_backlog = priority == Priority::Backlog && page.is_none();
                 delivery = Some(Delivery::Facts { is_backlog });
             }
@@ -378,31 +381,54 @@ impl SummaryOwner {
         &mut self,
         context: &Context,
         site: SiteId,
-        facts: &[Fact],
+        facts: Vec<Fact>,
         page: Option<(u64, PageEnd)>,
     ) {
-        self.engine.insert_facts(facts);
+        let clock_ms = context.clock_ms;
+        let oldest_ms = facts.iter().map(|fact| fact.contribution.time_ms).min();
+        if let Some((id, end)) = page
+            && (self.watches)
+                .handle_page((site, id), (end, oldest_ms), clock_ms)
+                .is_some()
+        {
+            return self.insert_page((id, facts), clock_ms);
+        }
+        self.engine.insert_facts(&facts);
         // These facts may have crossed the suspension of their watch, and have changed no summary.
         if self.watches.may_have_suspended() && page.is_none_or(|(id, _)| !self.watches.has_id(id))
         {
-            for Fact { contribution, .. } in facts {
+            for Fact { contribution, .. } in &facts {
                 self.table
                     .queue_key(&contribution.key, contribution.time_ms);
             }
             self.evaluate_entities(context, Evaluation::Live, usize::MAX);
         }
-        let Some((id, end)) = page else {
-            return (facts.iter()).for_each(|fact| {
+        match page {
+            Some((id, end)) => {
+                _ = (self.watches).handle_check_page(&mut self.engine, (site, id), (end, clock_ms))
+            }
+            None => (facts.iter()).for_each(|fact| {
                 self.watches
-                    .record_new_fact(&fact.contribution.key, context.clock_ms)
-            });
+                    .record_new_fact(&fact.contribution.key, clock_ms)
+            }),
+        }
+    }
+
+    /// Indexes those facts of `page` and of the buffer of its watch whose times all sites have sent.
+    fn insert_page(&mut self, (id, facts): (u64, Vec<Fact>), clock_ms: i64) {
+        let Some((first, watch)) = self.watches.find_watch_by_id(id) else {
+            return;
         };
-        (self.watches).handle_check_page(&mut self.engine, (site, id), (end, context.clock_ms));
-        let oldest_ms = facts.iter().map(|fact| fact.contribution.time_ms).min();
-        let episodes = (self.watches).handle_page((site, id), (end, oldest_ms), context.clock_ms);
-        // The engine may have had these facts before the watch, and even an empty page can close a gap.
-        for episode in episodes.into_iter().flatten() {
-            self.engine.reopen_episode(&episode);
+        let episodes = Vec::from_iter(watch.iter_episodes(first));
+        let end_ms = watch.find_loading_end_ms(|site| self.is_connected(site));
+        if let Some(facts) = self
+            .watches
+            .buffers
+            .release_facts((id, facts), end_ms, clock_ms)
+        {
+            self.engine.insert_facts(&facts);
+            // The engine may have had these facts before the watch, and even an empty page can close a gap.
+            (episodes.iter()).for_each(|episode| self.engine.reopen_episode(episode));
         }
     }
 
@@ -667,17 +693,11 @@ impl SummaryOwner {
             .filter(|watch| watch.is_started() && !watch.is_speculative())
     }
 
-    /// Returns the time below which a connected site has yet to send the stored facts of `episode`.
+    /// Returns the time below which the index lacks stored facts of `episode` that a connected site has.
     pub fn find_loading_end_ms(&self, episode: &Episode) -> Option<i64> {
-        (self.get_started_watch(episode)?.sites.iter())
-            .filter(|(_, progress)| matches!(progress.end, None | Some(PageEnd::Unfinished)))
-            .filter(|(site, _)| self.is_connected(site))
-            .map(|(_, progress)| {
-                progress
-                    .oldest_ms
-                    .map_or(i64::MAX, |ms| ms.saturating_add(1))
-            })
-            .max()
+        let watch = self.get_started_watch(episode)?;
+        (watch.find_loading_end_ms(|site| self.is_connected(site)))
+            .max(self.watches.buffers.get_end_ms(watch.get_id()))
     }
 
     /// Whether the table has all records of `site`.
@@ -688,9 +708,12 @@ impl SummaryOwner {
     /// Whether the engine has every fact of `episode` that the holder of `site` should have.
     pub fn has_loaded(&self, site: SiteId, episode: &Episode) -> bool {
         self.is_feed_complete(site)
-            && (self.watches.get_watch(episode))
-                .and_then(|watch| watch.sites.get(&site))
-                .is_none_or(|progress| progress.end == Some(PageEnd::Complete))
+            && self.watches.get_watch(episode).is_none_or(|watch| {
+                (watch.sites.get(&site)).is_none_or(|progress| {
+                    progress.end == Some(PageEnd::Complete)
+                        && self.watches.buffers.get_end_ms(watch.get_id()).is_none()
+                })
+            })
     }
 
     /// Returns the time since which the holder of `site` has been degraded.

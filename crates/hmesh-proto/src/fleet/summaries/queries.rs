@@ -41,7 +41,8 @@ impl SummaryOwner {
         let feeds = self.table.list_feeds(key, times);
         let episode = rule.get_episode(key, times.end - 1);
         let watch = (self.watches.get_watch(&episode))
-            .filter(|_| rule.get_evidence_times(&episode).start <= times.start);
+            .filter(|_| rule.get_evidence_times(&episode).start <= times.start)
+            .filter(|watch| self.watches.buffers.get_end_ms(watch.get_id()) <= Some(times.start));
         let mut sites = self.list_feed_sites(&feeds);
         sites.retain(|site| {
             let progress = watch.and_then(|watch| watch.sites.get(site));

@@ -12,6 +12,8 @@ use crate::wire::Priority;
 pub const MAX_UNANSWERED_WATCHES: usize = 256;
 /// The limit of the other kinds, which are rarely awaited. A handoff then takes a fraction of each holder's thread.
 const MAX_UNANSWERED_UNLIKELY_WATCHES: usize = 64;
+/// Each of these is decided again, and counts as unanswered meanwhile. More would fill the decider's queue.
+const MAX_UNCONFIRMABLE_WATCHES: usize = 16;
 /// At the limit of started watches, another waits this long for room. It then starts anyway, because the
 /// others may wait for a site that is cut off.
 const ROOM_TIMEOUT_MS: i64 = 60_000;
@@ -45,6 +47,8 @@ pub enum WatchKind {
     Regular,
     /// A site claims to have its verdict.
     Claimed,
+    /// Its verdict is a sample whose other evidence is unreachable, as most are during a network partition.
+    Unconfirmable,
     /// Only a preview's default makes it a candidate. It asks only that vessel, until a fact arrives.
     Speculative,
 }
@@ -66,6 +70,8 @@ pub enum Stage {
     /// Claimed verdicts have been requested, or the facts that confirm a sampled one.
     AwaitingVerdicts,
     AwaitingFirstPage,
+    /// Like [`Self::Running`], but it still counts as unanswered.
+    Deciding,
     Running,
 }
 
@@ -97,6 +103,7 @@ impl Queue {
     fn find_next(&self, kind: WatchKind, delay_ms: i64) -> Option<(i64, u64)> {
         let max_count = match kind {
             WatchKind::Regular => MAX_UNANSWERED_WATCHES,
+            WatchKind::Unconfirmable => MAX_UNCONFIRMABLE_WATCHES,
             WatchKind::Claimed | WatchKind::Speculative => MAX_UNANSWERED_UNLIKELY_WATCHES,
         };
         let scheduled = (self.scheduled.first())
@@ -109,7 +116,9 @@ impl Queue {
     fn get_set(&mut self, stage: Stage) -> Option<&mut BTreeSet<(i64, u64)>> {
         match stage {
             Stage::Scheduled | Stage::Held(_) => Some(&mut self.scheduled),
-            Stage::AwaitingVerdicts | Stage::AwaitingFirstPage => Some(&mut self.unanswered),
+            Stage::AwaitingVerdicts | Stage::AwaitingFirstPage | Stage::Deciding => {
+                Some(&mut self.unanswered)
+            }
             Stage::Running => None,
         }
     }

@@ -17,6 +17,7 @@ use hmesh_verdict::VerdictBody;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::page_buffers::PageBuffers;
 use super::sample_check::SampleCheck;
 use super::watch_queues::{
     MAX_UNANSWERED_WATCHES, QueueEntry, QueueKey, Queues, Stage, WatchClass, WatchKind,
@@ -42,6 +43,8 @@ const MIN_RUNNING_MS: i64 = 5000;
 const KEY_BYTES_PER_WEIGHT: usize = 512;
 /// The speculative watches get this fraction of the limit. Further such candidates wait for their vessel's upload.
 const SPECULATIVE_SHARE_DIVISOR: usize = 4;
+/// The longest time in [`Stage::Deciding`].
+const DECISION_TIMEOUT_MS: i64 = 500;
 const MIN_SHARED_WINDOWS: i64 = 4;
 
 /// Returns the number of consecutive windows of `rule` that share a watch.
@@ -96,15 +99,32 @@ pub struct Watch {
     sample_check: Option<Box<SampleCheck>>,
     /// Whether the facts of a sampled verdict's witness are unreachable, or do not confirm it.
     pub has_unconfirmed_sample: bool,
+    is_sample_unreachable: bool,
 }
 
 impl Watch {
     pub fn is_started(&self) -> bool {
-        matches!(self.entry.stage, Stage::AwaitingFirstPage | Stage::Running)
+        matches!(
+            self.entry.stage,
+            Stage::AwaitingFirstPage | Stage::Deciding | Stage::Running
+        )
     }
 
     fn is_waiting(&self) -> bool {
         matches!(self.entry.stage, Stage::Scheduled | Stage::Held(_))
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.entry.id
+    }
+
+    /// Returns the time below which a site that `is_connected` has yet to send its stored facts.
+    pub fn find_loading_end_ms(&self, is_connected: impl Fn(&SiteId) -> bool) -> Option<i64> {
+        (self.sites.iter())
+            .filter(|(_, progress)| matches!(progress.end, None | Some(PageEnd::Unfinished)))
+            .filter(|(site, _)| is_connected(site))
+            .map(|(_, progress)| (progress.oldest_ms).map_or(i64::MAX, |ms| ms.saturating_add(1)))
+            .max()
     }
 
     pub fn is_speculative(&self) -> bool {
@@ -117,7 +137,7 @@ impl Watch {
     }
 
     /// Iterates over the candidates of this watch, whose first episode is `first`.
-    fn iter_episodes(&self, first: &Episode) -> impl Iterator<Item = Episode> {
+    pub fn iter_episodes(&self, first: &Episode) -> impl Iterator<Item = Episode> {
         self.windows.iter().map(|&window| Episode {
             window,
             ..first.clone()
@@ -145,6 +165,7 @@ pub struct WatchCandidate {
 #[derive(Default)]
 pub struct Watches {
     pub requests: WatchRequests,
+    pub buffers: PageBuffers,
     /// The number of watches that have started since the caller last reset this.
     pub started_count: u64,
     /// The queue and the creation time of each held watch that has got a verdict, until the caller takes them.
@@ -275,6 +296,11 @@ impl Watches {
             .filter(|watch| watch.windows.binary_search(&episode.window).is_ok())
     }
 
+    /// Returns the watch `id` and its first episode.
+    pub fn find_watch_by_id(&self, id: u64) -> Option<(&Episode, &Watch)> {
+        self.watches.get_key_value(self.episodes.get(&id)?)
+    }
+
     pub fn has_id(&self, id: u64) -> bool {
         self.episodes.contains_key(&id) || self.sample_checks.contains_key(&id)
     }
@@ -355,6 +381,7 @@ impl Watches {
                     verdict_round: None,
                     sample_check: None,
                     has_unconfirmed_sample: false,
+                    is_sample_unreachable: false,
                 }
             });
         let id = watch.entry.id;
@@ -466,7 +493,7 @@ impl Watches {
         if watch.sample_check.is_some() {
             return;
         }
-        watch.has_unconfirmed_sample = !can_check;
+        (watch.has_unconfirmed_sample, watch.is_sample_unreachable) = (!can_check, !can_check);
         if can_check {
             self.last_id += 1;
             let check = SampleCheck::new(self.last_id, watch.selector.clone(), body);
@@ -482,7 +509,10 @@ impl Watches {
     /// Moves the watch of `first` behind those without a claim, unless it has other episodes.
     fn mark_claimed(&mut self, first: &Episode) {
         let watch = get_watch_mut(&mut self.watches, first);
-        if watch.is_waiting() && watch.windows.len() == 1 && !watch.is_speculative() {
+        if watch.is_waiting()
+            && watch.windows.len() == 1
+            && watch.entry.key.kind == WatchKind::Regular
+        {
             self.queues.set_kind(&mut watch.entry, WatchKind::Claimed);
         }
     }
@@ -641,6 +671,8 @@ impl Watches {
                 (Stage::Held(queue), end_ms)
             } else if let Some(end_ms) = self.find_verdict_deadline_ms(watch, clock_ms) {
                 (Stage::AwaitingVerdicts, end_ms)
+            } else if self.requeue_unconfirmable_watch(&first) {
+                (Stage::Scheduled, clock_ms)
             } else {
                 self.start_requests(&first, clock_ms)
             };
@@ -674,6 +706,28 @@ impl Watches {
             .max()?;
         Some((progress_ms + timeout_ms).min(round.started_ms + MAX_VERDICT_TIMEOUTS * timeout_ms))
             .filter(|end_ms| *end_ms > clock_ms)
+    }
+
+    /// Moves the due watch of `first` to its queue of [`WatchKind::Unconfirmable`], if a site of its sample has no
+    /// feed or has not answered. Returns whether it did.
+    fn requeue_unconfirmable_watch(&mut self, first: &Episode) -> bool {
+        let watch = get_watch_mut(&mut self.watches, first);
+        let is_unanswered = watch.verdict_round.is_some()
+            && (watch.sample_check.as_ref()).is_some_and(|check| !check.is_loaded());
+        if !matches!(
+            watch.entry.key.kind,
+            WatchKind::Regular | WatchKind::Claimed
+        ) || !(watch.is_sample_unreachable || is_unanswered)
+        {
+            return false;
+        }
+        watch.has_unconfirmed_sample = true;
+        self.queues
+            .set_kind(&mut watch.entry, WatchKind::Unconfirmable);
+        watch.verdict_round = None;
+        self.claims.remove(&get_prefix(first));
+        self.end_sample_check(first);
+        true
     }
 
     /// Requests the claimed verdicts of the watch of `first`, or else its facts. Returns its next stage.
@@ -813,26 +867,36 @@ impl Watches {
         }
     }
 
-    /// Records a page from `site`, and requests the next. Returns the episodes of the watch `id`.
+    /// Records a page from `site`, and requests the next. Returns `None` unless the watch `id` has asked for it.
     pub fn handle_page(
         &mut self,
         (site, id): (SiteId, u64),
         (end, oldest_ms): (PageEnd, Option<i64>),
         clock_ms: i64,
-    ) -> Option<impl Iterator<Item = Episode>> {
+    ) -> Option<()> {
         let first = self.episodes.get(&id)?;
         let watch = (self.watches.get_mut(first)).filter(|watch| watch.is_started())?;
+        let is_first_page = watch.sites.values().all(|progress| progress.end.is_none());
         // Otherwise the page belongs to the facts that have been dropped since.
         let progress = (watch.sites.get_mut(&site)).filter(|progress| progress.is_sent)?;
         (progress.end, progress.oldest_ms) = (Some(end), oldest_ms);
         watch.page_ms = clock_ms;
         self.queues.record_answer(watch.entry.key, clock_ms);
-        (self.queues).set_stage(&mut watch.entry, Stage::Running, i64::MAX);
+        if is_first_page {
+            self.buffers.open_buffer(id, clock_ms);
+        }
+        if watch.entry.stage == Stage::AwaitingFirstPage {
+            let (stage, deadline_ms) = match watch.entry.key.kind {
+                WatchKind::Unconfirmable => (Stage::Deciding, clock_ms + DECISION_TIMEOUT_MS),
+                _ => (Stage::Running, i64::MAX),
+            };
+            self.queues.set_stage(&mut watch.entry, stage, deadline_ms);
+        }
         match end {
             PageEnd::Unfinished => self.requests.request_page(site, watch.get_flow(), id),
             _ => self.requests.end_pages((site, id), None),
         }
-        Some(watch.iter_episodes(first))
+        Some(())
     }
 
     pub fn record_new_fact(&mut self, key: &Key, clock_ms: i64) {
@@ -880,6 +944,7 @@ impl Watches {
         };
         let id = watch.entry.id;
         self.episodes.remove(&id);
+        self.buffers.remove_buffer(id);
         self.queues.remove_entry(&watch.entry);
         for episode in watch.iter_episodes(first) {
             self.prefixes.remove(&get_prefix(&episode));
