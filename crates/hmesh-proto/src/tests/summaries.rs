@@ -127,6 +127,33 @@ fn an_owner_leaves_a_holder_that_stays_degraded() {
 }
 
 #[test]
+fn after_a_heal_the_owners_soon_leave_the_mirrors_of_a_port_for_its_server() {
+    let mut fleet = start_fleet();
+    let site = fleet.get_identity(2).site;
+    let count_direct_feeds = |fleet: &mut Fleet| {
+        let is_direct = |host: &HostIndex| {
+            let mesh = fleet.get_mesh(*host);
+            let peer =
+                (mesh.ring.get_feed_link(site)).and_then(|link| mesh.context.links.get_peer(link));
+            peer.is_some_and(|peer| peer.site == site)
+        };
+        (0..2).filter(is_direct).count()
+    };
+    for _ in 0..3 {
+        fleet.network.isolated.insert(2);
+        fleet.run_for(60_000);
+        assert_eq!(count_direct_feeds(&mut fleet), 0);
+        fleet.network.isolated.clear();
+        fleet.run_until(REPAIR_MS, |fleet| {
+            (0..2).all(|host| {
+                (fleet.get_mesh(host).context.directory.live_shore_sites).contains(&site)
+            })
+        });
+        fleet.run_until(2000, |fleet| count_direct_feeds(fleet) == 2);
+    }
+}
+
+#[test]
 fn a_new_owner_writes_no_second_verdict_of_an_episode_with_a_sampled_one() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("vessel", 2)]);
     let key = build_key(HUGE_RULE, "target");

@@ -11,12 +11,16 @@ use crate::context::Context;
 use crate::routing::{
     Peer, choose_link, find_mirrors, is_current_holder, lacks_history, rank_holders, require_holder,
 };
+use crate::timing::{BACKLOG_PAUSE_MS, RECENT_EVENT_MS};
 
 /// A feed leaves a node that is no longer a holder at two reviews in a row.
 const MIRROR_REVIEW_MS: Range<i64> = 5000..25_000;
 /// The interval of the reviews for a live shore site. Its servers need not catch up, and a former one
 /// may be far from the root of its tree.
 const SERVER_REVIEW_MS: Range<i64> = 1000..4000;
+/// The interval while the holder may be far behind, as after a heal: it receives a backlog, or has stood in
+/// for a shore site for over [`RECENT_EVENT_MS`], and that is live again.
+const LAGGING_REVIEW_MS: Range<i64> = 300..1000;
 /// A feed leaves a holder that has been degraded for this long. A new feed loads all records again.
 const DEGRADED_TIMEOUT_MS: i64 = 1500;
 /// If all holders are degraded, a feed tries each of them once in this time.
@@ -34,8 +38,15 @@ pub struct HolderChoice {
 }
 
 impl HolderChoice {
-    /// Updates `connection`. `degraded_ms` is the time since which its holder has been degraded.
-    pub fn review_holder(&mut self, context: &mut Context, site: SiteId, degraded_ms: Option<i64>) {
+    /// Updates `connection`. `degraded_ms` is the time since which its holder has been degraded, and
+    /// `backlog_ms` when that last reported a backlog.
+    pub fn review_holder(
+        &mut self,
+        context: &mut Context,
+        site: SiteId,
+        degraded_ms: Option<i64>,
+        backlog_ms: Option<i64>,
+    ) {
         let clock_ms = context.clock_ms;
         (self.degraded_holders).retain(|_, retry_ms| *retry_ms > clock_ms);
         let degraded_holder = (self.connection)
@@ -53,7 +64,7 @@ impl HolderChoice {
             None => require_holder(context, site),
             Some(current) => degraded_holder
                 .and_then(|_| self.choose_untried_link(context, rank_holders(context, site)))
-                .or_else(|| self.find_successor(context, site, current))
+                .or_else(|| self.find_successor(context, (site, current), backlog_ms))
                 .or(Some(current)),
         });
         if std::mem::replace(&mut self.connection, connection) != connection {
@@ -75,8 +86,8 @@ impl HolderChoice {
     fn find_successor(
         &mut self,
         context: &mut Context,
-        site: SiteId,
-        current: ConnectionId,
+        (site, current): (SiteId, ConnectionId),
+        backlog_ms: Option<i64>,
     ) -> Option<ConnectionId> {
         if (context.links.get(current)).is_some_and(|link| {
             link.is_peer_exhausted
@@ -84,18 +95,28 @@ impl HolderChoice {
         }) {
             return require_holder(context, site);
         }
-        if context.clock_ms < self.review_ms {
+        let (clock_ms, is_live) = (
+            context.clock_ms,
+            context.directory.live_shore_sites.contains(&site),
+        );
+        let may_lag = backlog_ms.is_some_and(|ms| clock_ms - ms < BACKLOG_PAUSE_MS)
+            || is_live
+                && clock_ms - self.chosen_ms > RECENT_EVENT_MS
+                && (context.links.get_peer(current)).is_some_and(|peer| peer.site != site);
+        let review_ms = match (may_lag, is_live) {
+            (true, _) => LAGGING_REVIEW_MS,
+            (false, true) => SERVER_REVIEW_MS,
+            (false, false) => MIRROR_REVIEW_MS,
+        };
+        // A review that was scheduled under a longer interval is due now.
+        if (clock_ms + 1..clock_ms + review_ms.end).contains(&self.review_ms) {
             return None;
         }
         let is_outdated = !is_current_holder(context, site, current);
         if std::mem::replace(&mut self.is_outdated, is_outdated) && is_outdated {
             return require_holder(context, site);
         }
-        let review_ms = match context.directory.live_shore_sites.contains(&site) {
-            true => SERVER_REVIEW_MS,
-            false => MIRROR_REVIEW_MS,
-        };
-        self.review_ms = context.clock_ms + context.random.random_range(review_ms);
+        self.review_ms = clock_ms + context.random.random_range(review_ms);
         None
     }
 }

@@ -218,7 +218,13 @@ impl RingOwner {
         }
         for site in context.directory.list_sites() {
             let degraded_ms = owner.summaries.get_degraded_ms(site);
-            (owner.holders.entry(site).or_default()).review_holder(context, site, degraded_ms);
+            let backlog_ms = owner.summaries.get_backlog_ms(site);
+            (owner.holders.entry(site).or_default()).review_holder(
+                context,
+                site,
+                degraded_ms,
+                backlog_ms,
+            );
         }
         let ranks =
             (owner.partitions.iter()).map(|(partition, state)| (*partition, state.get_rank()));
