@@ -241,9 +241,12 @@ pub trait EvidenceIndex: Send {
     /// Returns the resources in use.
     fn get_usage(&self) -> IndexUsage;
 
-    /// Replaces the cache page `id`, or removes it if `bytes` is empty. It may survive a restart, and
-    /// may come back outdated or damaged.
-    fn store_cache(&mut self, id: u32, bytes: &[u8]);
+    /// Removes the cache page `id`, and returns whether there was one.
+    fn remove_cache(&mut self, id: u32) -> bool;
+
+    /// Appends `bytes` to the cache page `id`, which it creates if there is none. A page may survive a
+    /// restart, and may come back outdated or damaged.
+    fn append_cache(&mut self, id: u32, bytes: &[u8]);
 
     /// Returns the cache page `id`.
     fn load_cache(&self, id: u32) -> Option<Vec<u8>>;
@@ -360,8 +363,12 @@ impl EvidenceIndex for MemoryIndex {
         }
     }
 
-    fn store_cache(&mut self, id: u32, bytes: &[u8]) {
-        self.caches.insert(id, bytes.to_vec());
+    fn remove_cache(&mut self, id: u32) -> bool {
+        self.caches.remove(&id).is_some()
+    }
+
+    fn append_cache(&mut self, id: u32, bytes: &[u8]) {
+        self.caches.entry(id).or_default().extend(bytes);
     }
 
     fn load_cache(&self, id: u32) -> Option<Vec<u8>> {

@@ -12,10 +12,11 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::entities::EntityTable;
 use super::layout::{Channel, FULL_SHARE, Increment, Layout, SLICES_PER_HORIZON, StageTotals};
+use super::page_writer::PageWriter;
 use super::reader::FactStore;
 use super::record::{Cell, Record, compute_channel_share, sum_cells};
 use super::sketch::{BoundSketch, CellFormat};
@@ -49,7 +50,7 @@ pub(super) struct Bound {
 }
 
 /// The facts of one rule that no record counts.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct Overflow {
     /// The sketch of each channel, by period. The buckets of a channel share one.
     sketches: BTreeMap<u32, BTreeMap<usize, BoundSketch>>,
@@ -66,6 +67,19 @@ impl Overflow {
             newest_ms: i64::MIN,
             uncounted_ms,
         }
+    }
+
+    /// Queues the encoding that [`Deserialize`] reads.
+    pub fn write_page(&self, writer: &mut PageWriter) {
+        writer.push_value(&self.sketches.len());
+        for (period, sketches) in &self.sketches {
+            writer.push_value(&(period, sketches.len()));
+            for (channel, sketch) in sketches {
+                writer.push_value(channel);
+                sketch.write_page(writer);
+            }
+        }
+        writer.push_value(&(self.newest_ms, self.uncounted_ms));
     }
 }
 

@@ -19,6 +19,7 @@ mod lifecycle;
 mod lookback;
 mod newest_entry;
 mod other_identities;
+mod page_writer;
 mod partial;
 mod reader;
 mod record;

@@ -3,7 +3,11 @@
 //! Cells saturate at the rule's threshold, so a hot key occupies no more than one at the threshold,
 //! and the size follows the smaller of the number of keys and the total divided by the threshold.
 
-use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+use serde::Deserialize;
+
+use super::page_writer::PageWriter;
 
 const PROBE_COUNT: u64 = 3;
 const MIN_WORDS: usize = 32;
@@ -63,10 +67,10 @@ impl CellFormat {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 pub(super) struct BoundSketch {
-    /// A key's estimate is the sum over the layers. Only the last one is written.
-    layers: Vec<Vec<u64>>,
+    /// A key's estimate is the sum over the layers. Only the last one is written. A snapshot shares them.
+    layers: Vec<Arc<[u64]>>,
     /// The steps added to the last layer.
     step_count: u64,
     /// The last layer is full at this `step_count`.
@@ -77,7 +81,23 @@ pub(super) struct BoundSketch {
     expected_step_count: u64,
 }
 
+fn create_layer(word_count: usize) -> Arc<[u64]> {
+    std::iter::repeat_n(0, word_count).collect()
+}
+
 impl BoundSketch {
+    /// Queues the encoding that [`Deserialize`] reads.
+    pub fn write_page(&self, writer: &mut PageWriter) {
+        writer.push_value(&self.layers.len());
+        (self.layers.iter()).for_each(|layer| writer.push_words(layer));
+        writer.push_value(&[
+            self.step_count,
+            self.step_capacity,
+            self.total_step_count,
+            self.expected_step_count,
+        ]);
+    }
+
     /// Returns an empty sketch that needs one layer for as much content as this one has.
     pub fn create_successor(&self) -> Self {
         Self {
@@ -118,6 +138,7 @@ impl BoundSketch {
         if target > estimate {
             self.step_count += target - estimate;
             self.total_step_count += target - estimate;
+            let layer = Arc::make_mut(layer);
             for (word, shift) in format.locate_cells(layer.len(), key_hash) {
                 layer[word] +=
                     target.saturating_sub(layer[word] >> shift & format.get_mask()) << shift;
@@ -130,17 +151,14 @@ impl BoundSketch {
             [] => {
                 let bit_count =
                     (self.expected_step_count / format.limit * CELLS_PER_KEY) << format.bits_log2;
-                self.layers.push(vec![
-                    0;
-                    (bit_count as usize / 64)
-                        .clamp(MIN_WORDS, MAX_WORDS)
-                        .next_power_of_two()
-                ]);
+                let word_count = (bit_count as usize / 64).clamp(MIN_WORDS, MAX_WORDS);
+                self.layers
+                    .push(create_layer(word_count.next_power_of_two()));
             }
-            [layer] if layer.len() < MAX_DUPLICATED_WORDS => layer.extend_from_within(..),
+            [layer] if layer.len() < MAX_DUPLICATED_WORDS => *layer = layer.repeat(2).into(),
             [.., last] => {
                 let word_count = MAX_WORDS.min(last.len() * LAYER_GROWTH);
-                self.layers.push(vec![0; word_count]);
+                self.layers.push(create_layer(word_count));
                 self.step_count = 0;
             }
         }

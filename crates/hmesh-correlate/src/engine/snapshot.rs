@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Engine;
 use super::bounds::Overflow;
 use super::lifecycle::hash_definition;
+use super::page_writer::PageWriter;
 use super::record::{Activity, Cell};
 use crate::encoding::serialize_value;
 use crate::{CompactBytes, Extent, RuleId};
@@ -34,11 +35,18 @@ fn get_cache_id(page_set: u32, page_index: usize) -> u32 {
     2 * page_index as u32 + page_set
 }
 
+enum Progress {
+    /// The number of records that the snapshot has yet to visit.
+    Records(usize),
+    /// The rest of the [`RulePage`], whose sketches can have 100 MB.
+    Rules(Box<PageWriter>),
+}
+
 #[derive(Default)]
 pub(super) struct Snapshots {
     pub complete: Snapshot,
-    /// The snapshot being written, and the number of records that it has yet to visit.
-    next: Option<(Snapshot, usize)>,
+    /// The snapshot being written.
+    next: Option<(Snapshot, Progress)>,
 }
 
 impl Snapshots {
@@ -79,47 +87,58 @@ impl Engine {
                 page_set: 1 - complete.page_set,
                 ..Snapshot::default()
             };
-            self.snapshots.next = Some((snapshot, record_count));
+            self.snapshots.next = Some((snapshot, Progress::Records(record_count)));
         }
     }
 
-    /// Writes one page. Returns `None` if no snapshot is being written.
+    /// Writes up to about 1 MB by default. Returns `None` if no snapshot is being written.
     pub(super) fn continue_snapshot(&mut self) -> Option<()> {
-        let (mut snapshot, end) = self.snapshots.next.take()?;
-        let end = end.min(self.entities.count_records());
-        // By default, a page has about 1 MB.
-        let start = end.saturating_sub(2 * self.store.page_size.max(1));
-        // The overflow comes last, so that it has the records that were evicted before their page.
-        let bytes = match end {
-            0 => serialize_value(&Vec::from_iter(self.bounds.iter().map(|bounds| {
-                (
-                    bounds.rule.id(),
-                    hash_definition(&bounds.rule),
-                    &bounds.overflow,
-                )
-            }))),
-            _ => serialize_value(&Vec::from_iter((start..end).map(|index| {
-                let (entity, record) = self.entities.get_entry(index);
-                (entity, record.activity, record.strength, &record.cells)
-            }))),
+        let (mut snapshot, progress) = self.snapshots.next.take()?;
+        let id = get_cache_id(snapshot.page_set, snapshot.checksums.len());
+        let page_size = self.store.page_size.max(1);
+        let mut writer = match progress {
+            Progress::Rules(writer) => writer,
+            Progress::Records(end) => {
+                self.store.index.remove_cache(id);
+                let end = end.min(self.entities.count_records());
+                if end > 0 {
+                    let start = end.saturating_sub(2 * page_size);
+                    let bytes = serialize_value(&Vec::from_iter((start..end).map(|index| {
+                        let (entity, record) = self.entities.get_entry(index);
+                        (entity, record.activity, record.strength, &record.cells)
+                    })));
+                    self.store.index.append_cache(id, &bytes);
+                    snapshot.checksums.push(xxh3_64(&bytes));
+                    self.snapshots.next = Some((snapshot, Progress::Records(start)));
+                    return Some(());
+                }
+                self.start_rule_page()
+            }
         };
         let index = &mut self.store.index;
-        index.store_cache(
-            get_cache_id(snapshot.page_set, snapshot.checksums.len()),
-            &bytes,
-        );
-        snapshot.checksums.push(xxh3_64(&bytes));
-        if end > 0 {
-            self.snapshots.next = Some((snapshot, start));
+        index.append_cache(id, &writer.take_bytes(16 * page_size));
+        let Some(checksum) = writer.get_checksum() else {
+            self.snapshots.next = Some((snapshot, Progress::Rules(writer)));
             return Some(());
-        }
-        let unused_ids =
-            (snapshot.checksums.len()..).map(|page| get_cache_id(snapshot.page_set, page));
-        for id in Vec::from_iter(unused_ids.take_while(|id| index.load_cache(*id).is_some())) {
-            index.store_cache(id, &[]);
+        };
+        snapshot.checksums.push(checksum);
+        let mut page_index = snapshot.checksums.len();
+        while index.remove_cache(get_cache_id(snapshot.page_set, page_index)) {
+            page_index += 1;
         }
         self.snapshots.complete = snapshot;
         Some(())
+    }
+
+    /// The overflow comes last, so that it has the records that were evicted before their page.
+    fn start_rule_page(&self) -> Box<PageWriter> {
+        let mut writer = Box::<PageWriter>::default();
+        writer.push_value(&self.bounds.iter().len());
+        for bounds in self.bounds.iter() {
+            writer.push_value(&(bounds.rule.id(), hash_definition(&bounds.rule)));
+            bounds.overflow.write_page(&mut writer);
+        }
+        writer
     }
 
     /// Loads `snapshot` into the empty table, and starts to count the facts that it lacks. If a page

@@ -60,8 +60,12 @@ impl EvidenceIndex for SavedIndex {
         self.index.get_usage()
     }
 
-    fn store_cache(&mut self, id: u32, bytes: &[u8]) {
-        self.index.store_cache(id, bytes);
+    fn remove_cache(&mut self, id: u32) -> bool {
+        self.index.remove_cache(id)
+    }
+
+    fn append_cache(&mut self, id: u32, bytes: &[u8]) {
+        self.index.append_cache(id, bytes);
     }
 
     fn load_cache(&self, id: u32) -> Option<Vec<u8>> {

@@ -424,11 +424,15 @@ impl EvidenceIndex for DiskIndex {
         }
     }
 
-    fn store_cache(&mut self, id: u32, bytes: &[u8]) {
+    fn remove_cache(&mut self, id: u32) -> bool {
+        let name = self.files.get_cache_name(id);
+        self.files.file_system.remove_file(&name).is_ok()
+    }
+
+    fn append_cache(&mut self, id: u32, bytes: &[u8]) {
         let (file_system, name) = (&self.files.file_system, self.files.get_cache_name(id));
-        // Errors cost only a rebuild: a file that is left fails the engine's checksum.
-        let _ = file_system.remove_file(&name);
-        if !bytes.is_empty() && file_system.create_file(&name).is_ok() {
+        // Errors cost only a rebuild: a file with other content fails the engine's checksum.
+        if file_system.get_length(&name).is_ok() || file_system.create_file(&name).is_ok() {
             let _ = file_system.append(&name, bytes);
             file_system.start_sync(&[name]);
         }

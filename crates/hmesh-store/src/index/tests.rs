@@ -499,11 +499,10 @@ fn compile_count_rule(timespan: &str) -> Arc<RuleSet> {
     Arc::new(RuleSet::compile(&[RuleSource { path, text }]).unwrap())
 }
 
-#[test]
-fn a_restart_reads_only_the_facts_that_the_saved_bounds_lack() {
-    let rules = compile_count_rule("7d");
+/// Returns a fact of the rule of [`compile_count_rule`], whose time is `sequence`.
+fn build_counted_fact(rules: &RuleSet, sequence: u64, entity: u64) -> Fact {
     let rule = &rules.rules()[0];
-    let build_fact = |sequence: u64, entity: u64| Fact {
+    Fact {
         contribution: Contribution {
             key: Key {
                 rule: rule.id(),
@@ -518,7 +517,67 @@ fn a_restart_reads_only_the_facts_that_the_saved_bounds_lack() {
             sequence,
             ..Default::default()
         },
+    }
+}
+
+#[test]
+fn sketches_are_saved_in_slices_between_inserts() {
+    let (rules, file_system) = (
+        compile_count_rule("7d"),
+        Arc::new(MemoryFileSystem::default()),
+    );
+    let open_engine = || {
+        let index = DiskIndex::open(file_system.clone(), IndexName::Ring);
+        // A slice has 256 words, and every record is evicted at once.
+        let limits = Limits {
+            record_bytes: 0,
+            search_facts: 256,
+            unsaved_facts: 10_000,
+            ..Limits::default()
+        };
+        Engine::with_limits(rules.clone(), Box::new(index), limits)
     };
+    let (mut engine, mut sequences) = (open_engine(), 0..);
+    // Entity 0 has five of the six events that an episode needs.
+    let mut insert_facts = |engine: &mut Engine, count| {
+        for sequence in sequences.by_ref().take(count) {
+            let entity = if sequence < 5 { 0 } else { sequence };
+            engine.insert(build_counted_fact(&rules, sequence, entity));
+        }
+    };
+    insert_facts(&mut engine, 20_000);
+    engine.commit(Vec::new());
+    let get_page_bytes = || {
+        file_system
+            .get_length("index-ring-00000001.cache")
+            .unwrap_or(0)
+    };
+    while engine.has_work() || file_system.complete_sync() {
+        let former_bytes = get_page_bytes();
+        engine.run_work();
+        assert!(get_page_bytes() - former_bytes < 3000);
+        insert_facts(&mut engine, 1);
+    }
+    assert!(get_page_bytes() > 30_000, "{}", get_page_bytes());
+    engine.commit(Vec::new());
+    finish_work(&file_system, &mut engine);
+    let mut engine = open_engine();
+    insert_facts(&mut engine, 200);
+    finish_work(&file_system, &mut engine);
+    assert_eq!(engine.poll_candidate(), None);
+    assert!(
+        engine.get_read_count() < 1000,
+        "{}",
+        engine.get_read_count()
+    );
+    engine.insert(build_counted_fact(&rules, 30_000, 0));
+    assert!(engine.poll_candidate().is_some());
+}
+
+#[test]
+fn a_restart_reads_only_the_facts_that_the_saved_bounds_lack() {
+    let rules = compile_count_rule("7d");
+    let build_fact = |sequence, entity| build_counted_fact(&rules, sequence, entity);
     for is_cache_damaged in [false, true] {
         let file_system = Arc::new(MemoryFileSystem::default());
         let open_engine = || {
