@@ -8,7 +8,7 @@
 //!    threshold. When that happens often enough, the counts are rebuilt from the index.
 
 use std::collections::BTreeMap;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -83,6 +83,16 @@ impl Overflow {
     }
 }
 
+/// Whether a bound reads a channel's sketches. Each read of a large one is a cache miss.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SketchUse {
+    Small,
+    /// Read only for an entity with evidence in a channel of another kind. All such channels together
+    /// cannot meet the condition, as failed logins cannot meet one that needs a success.
+    Insufficient,
+    Large,
+}
+
 struct Rebuild {
     unread: Selection,
     fact_count: u64,
@@ -94,6 +104,8 @@ pub(super) struct Bounds {
     /// Whether a key with one source can be a candidate.
     pub has_findings: bool,
     pub overflow: Overflow,
+    /// One for each channel.
+    sketch_uses: Vec<SketchUse>,
     rebuild: Option<Rebuild>,
     miss_count: u32,
     rebuild_credit: u64,
@@ -105,12 +117,19 @@ fn get_cell_format(channel: &Channel) -> CellFormat {
     CellFormat::new(channel.step_limit)
 }
 
+/// Returns the first period with facts that can matter in `slice`.
+fn get_first_period(slice: u32) -> u32 {
+    (slice / SLICES_PER_HORIZON).saturating_sub(1)
+}
+
 impl Bounds {
     /// Creates bounds in which all facts of `store` are uncounted.
     pub fn new(rule: Arc<Rule>, store: &FactStore) -> Self {
         let extent = store.get_extent(rule.id(), &VALID_TIMES_MS);
+        let layout = Layout::new(&rule.plan);
         Self {
-            layout: Layout::new(&rule.plan),
+            sketch_uses: vec![SketchUse::Small; layout.channels.len()],
+            layout,
             has_findings: store.has_findings(rule.id()),
             rule,
             overflow: Overflow::new(extent.newest_ms),
@@ -152,7 +171,13 @@ impl Bounds {
         let mut newest_ms = record.activity.newest_ms;
         let mut may_have_two_sources =
             record.activity.other_log_ms > after_ms || self.rule.lists_alert_evidence();
-        if overflow.newest_ms > after_ms && !record.unevicted_slots.contains(slot) {
+        let may_be_evicted =
+            overflow.newest_ms > after_ms && !record.unevicted_slots.contains(slot);
+        if may_be_evicted
+            && self.has_only_insufficient_channels(record.get_rule_cells(slot), entity_hash, slice)
+        {
+            newest_ms = newest_ms.max(overflow.newest_ms);
+        } else if may_be_evicted {
             let is_evicted = self.visit_evicted_steps(entity_hash, slice, |index, step_count| {
                 let channel = &layout.channels[index];
                 let share =
@@ -189,6 +214,34 @@ impl Bounds {
         }
     }
 
+    /// Returns true only if all the evidence of the entity with `cells`, from a horizon before `slice` on, is
+    /// in the channels of [`SketchUse::Insufficient`].
+    #[inline]
+    fn has_only_insufficient_channels(&self, cells: &[Cell], entity_hash: u64, slice: u32) -> bool {
+        let is_insufficient = |index: usize| self.sketch_uses[index] == SketchUse::Insufficient;
+        let periods = self.overflow.sketches.range(get_first_period(slice)..);
+        (cells.iter().filter_map(Cell::get_channel)).all(is_insufficient)
+            && (periods.flat_map(|(_, sketches)| sketches)).all(|(&index, sketch)| {
+                is_insufficient(index)
+                    || sketch.estimate(&get_cell_format(&self.layout.channels[index]), entity_hash)
+                        == 0
+            })
+    }
+
+    /// Chooses the use of the large sketches of the channels `buckets`.
+    fn classify_large_sketches(&mut self, buckets: Range<usize>) {
+        self.sketch_uses[buckets.clone()].fill(SketchUse::Insufficient);
+        let mut totals = StageTotals::default();
+        for (channel, sketch_use) in self.layout.channels.iter().zip(&self.sketch_uses) {
+            if *sketch_use == SketchUse::Insufficient {
+                totals.add_share(channel, channel.get_max_share());
+            }
+        }
+        if self.layout.compute_root_share(&mut totals) >= FULL_SHARE {
+            self.sketch_uses[buckets].fill(SketchUse::Large);
+        }
+    }
+
     /// Visits each channel that has evicted steps of the entity within a horizon before `slice`, or later.
     /// Returns whether the entity has any at all.
     fn visit_evicted_steps(
@@ -197,7 +250,7 @@ impl Bounds {
         slice: u32,
         mut visit: impl FnMut(usize, u64),
     ) -> bool {
-        let first_period = (slice / SLICES_PER_HORIZON).saturating_sub(1);
+        let first_period = get_first_period(slice);
         let mut estimates = smallvec::SmallVec::<[(usize, u64); 16]>::new();
         let mut is_evicted = false;
         for (&period, sketches) in self.overflow.sketches.iter().rev() {
@@ -222,14 +275,21 @@ impl Bounds {
         is_evicted
     }
 
-    /// Moves `cell` of a record whose newest fact is at `newest_ms` to the sketches.
-    pub fn add_evicted_cell(&mut self, entity_hash: u64, cell: &Cell, newest_ms: i64) {
+    /// Moves `cell` of a record whose newest fact is at `newest_ms` to the sketches, which are large from
+    /// `large_sketch_bytes` on.
+    pub fn add_evicted_cell(
+        &mut self,
+        entity_hash: u64,
+        cell: &Cell,
+        newest_ms: i64,
+        large_sketch_bytes: usize,
+    ) {
         let (layout, overflow) = (&self.layout, &mut self.overflow);
         let Some(index) = cell.get_channel() else {
             return;
         };
         let channel = &layout.channels[index];
-        let index = channel.buckets.start;
+        let (index, mut has_become_large) = (channel.buckets.start, false);
         let newest_ms = newest_ms.min(layout.get_slice_end_ms(cell.slice));
         overflow.newest_ms = overflow.newest_ms.max(newest_ms);
         for (slice, step_count) in cell.iter_steps(channel).filter(|steps| steps.1 > 0) {
@@ -246,12 +306,17 @@ impl Bounds {
             }
             let sketch = periods.entry(period).or_default().entry(index).or_default();
             sketch.add(&get_cell_format(channel), entity_hash, step_count);
+            has_become_large |= self.sketch_uses[index] == SketchUse::Small
+                && sketch.get_memory_bytes() >= large_sketch_bytes;
             if periods.len() > MAX_SKETCH_PERIODS
                 && let Some((oldest, _)) = periods.pop_first()
             {
                 let end_ms = layout.get_slice_end_ms((oldest + 1) * SLICES_PER_HORIZON - 1);
                 overflow.uncounted_ms = overflow.uncounted_ms.max(end_ms);
             }
+        }
+        if has_become_large {
+            self.classify_large_sketches(channel.buckets.clone());
         }
     }
 
@@ -291,7 +356,7 @@ impl Bounds {
     }
 
     /// Starts to add the facts in `times` to the records.
-    pub fn start_rebuild(&mut self, store: &FactStore, times: std::ops::Range<i64>) {
+    pub fn start_rebuild(&mut self, store: &FactStore, times: Range<i64>) {
         let fact_count = store.get_extent(self.rule.id(), &times).fact_count;
         self.rebuild = (fact_count > 0).then(|| Rebuild {
             unread: Selection::new(self.rule.id(), 0..=u64::MAX, times),

@@ -17,6 +17,8 @@ const CLEANUPS_PER_EXPIRY: usize = 1 << 15;
 const EVICTION_SAMPLE_SIZE: usize = 8;
 /// One call ends after this many samples in which every record has a queued candidate.
 const MAX_FAILED_EVICTIONS: usize = 16;
+/// By default, a sketch is large from 256 KiB on.
+const RECORD_BYTES_PER_LARGE_SKETCH_BYTE: usize = 512;
 
 /// The positions of the two cyclic passes over the records.
 #[derive(Default)]
@@ -65,7 +67,12 @@ impl Engine {
         if !self.is_index_only {
             let (entity_hash, newest_ms) = (hash_entity(&entity), record.activity.newest_ms);
             for cell in &record.cells {
-                self.bounds[cell.get_slot()].add_evicted_cell(entity_hash, cell, newest_ms);
+                self.bounds[cell.get_slot()].add_evicted_cell(
+                    entity_hash,
+                    cell,
+                    newest_ms,
+                    self.limits.record_bytes / RECORD_BYTES_PER_LARGE_SKETCH_BYTE,
+                );
             }
         }
         Some(())
