@@ -410,3 +410,20 @@ fn a_search_for_a_witness_by_host_keeps_to_the_read_budget() {
     let wider = find_scoped_witness(&mut engine, &episode, |_, _| FactUse::InGap);
     assert_eq!(wider.unwrap().time_ms, START_MS + 4000);
 }
+
+#[test]
+fn the_witness_of_a_burst_is_minimized_in_a_few_evaluations() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 100}");
+    let mut origins = Origins::new(&rules);
+    for event_count in [100, 170] {
+        let facts = Vec::from_iter((0..event_count).flat_map(|number| {
+            let fields = format!(r#""kind":"a","port":{number}"#);
+            origins.acknowledge_event(number % 2, START_MS, &fields)
+        }));
+        let mut engine = create_engine(&rules, &facts);
+        let witnesses = collect_witnesses(&mut engine);
+        assert_eq!(witnesses.values().next().unwrap().facts.len(), 100);
+        let read_count = engine.get_read_count();
+        assert!(read_count < 6 * event_count, "{read_count} reads");
+    }
+}
