@@ -172,12 +172,14 @@ impl Mesh {
                     || is_vessel_node(&self.context.identity)
                     || self.feed_server.has_feeds());
             let (site, new_facts) = (change.chunk.log.site, &facts[pending_count..]);
-            if may_be_urgent {
+            if may_be_urgent && self.has_urgency_consumer(change.chunk.log, source) {
                 (self.replicator).classify_facts(&self.context, site, new_facts, &mut class);
             }
-            for fact in new_facts {
-                (self.replicas.late_arrivals).record_arrival(fact, priority, self.context.unix_ms);
-            }
+            (self.replicas.late_arrivals).record_arrivals(
+                new_facts,
+                priority,
+                self.context.unix_ms,
+            );
             self.feed_server.feed_facts(
                 &mut self.context,
                 change.chunk.log,
@@ -228,6 +230,15 @@ impl Mesh {
         self.replicator
             .forward_change(&mut self.context, change, source, class);
         self.context.schedule_sync(REPLICA_SYNC_MS);
+    }
+
+    /// Whether the urgency of the entries of `log` from `source` matters. It does not at a shore site's mirror
+    /// that passes them to nobody. The ranks of a vessel earn their rates over time, so they are always kept.
+    fn has_urgency_consumer(&self, log: LogId, source: Option<ConnectionId>) -> bool {
+        self.context.is_own_site(log.site)
+            || self.context.directory.is_vessel(log.site)
+            || self.feed_server.iter_site_feeds(log.site).next().is_some()
+            || self.replicator.has_recipient(log, source)
     }
 
     /// Whether the new entries of `log` can be indexed together with the pending facts.

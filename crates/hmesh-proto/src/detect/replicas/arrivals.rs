@@ -24,16 +24,21 @@ pub struct LateArrivals {
 }
 
 impl LateArrivals {
-    pub fn record_arrival(&mut self, fact: &Fact, priority: Priority, unix_ms: i64) {
-        if unix_ms.saturating_sub(fact.contribution.time_ms) <= LATE_THRESHOLD_MS {
+    /// Records the late ones of `facts`, which are all in one chunk.
+    pub fn record_arrivals(&mut self, facts: &[Fact], priority: Priority, unix_ms: i64) {
+        let late_offsets = (facts.iter())
+            .filter(|fact| unix_ms.saturating_sub(fact.contribution.time_ms) > LATE_THRESHOLD_MS)
+            .fold(0u64, |bits, fact| {
+                bits | 1 << Position::from(fact.source).get_offset()
+            });
+        if late_offsets == 0 {
             return;
         }
         if self.offsets.len() >= MAX_ARRIVALS {
             self.evict_older_half();
         }
-        let position = Position::from(fact.source);
-        let offsets = self.offsets.entry((position.get_chunk(), unix_ms / 1000));
-        offsets.or_default()[priority as usize] |= 1 << position.get_offset();
+        let chunk = Position::from(facts[0].source).get_chunk();
+        self.offsets.entry((chunk, unix_ms / 1000)).or_default()[priority as usize] |= late_offsets;
     }
 
     fn evict_older_half(&mut self) {
@@ -104,9 +109,13 @@ mod tests {
     #[test]
     fn the_backlog_from_before_a_subscription_has_no_known_delay() {
         let mut arrivals = LateArrivals::default();
-        arrivals.record_arrival(&build_fact(0), Priority::Live, START_MS + LATE_THRESHOLD_MS);
-        arrivals.record_arrival(&build_fact(1), Priority::Live, START_MS + 90_000);
-        arrivals.record_arrival(&build_fact(2), Priority::Backlog, START_MS + 120_000);
+        arrivals.record_arrivals(
+            &[build_fact(0)],
+            Priority::Live,
+            START_MS + LATE_THRESHOLD_MS,
+        );
+        arrivals.record_arrivals(&[build_fact(1)], Priority::Live, START_MS + 90_000);
+        arrivals.record_arrivals(&[build_fact(2)], Priority::Backlog, START_MS + 120_000);
         let list_delays = |subscribed_ms| {
             [0, 1, 2].map(|sequence| {
                 arrivals.get_delay_seconds(
@@ -124,8 +133,8 @@ mod tests {
     fn an_evicted_arrival_is_unknown_and_not_on_time() {
         let mut arrivals = LateArrivals::default();
         for index in 0..10_000 {
-            arrivals.record_arrival(
-                &build_fact(index as u64),
+            arrivals.record_arrivals(
+                &[build_fact(index as u64)],
                 Priority::Live,
                 START_MS + (100 + index) * 1000,
             );

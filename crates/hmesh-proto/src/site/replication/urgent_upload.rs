@@ -198,6 +198,15 @@ fn send_batch(
 }
 
 impl Replicator {
+    /// Whether a subscription on another link than `source` carries `log`.
+    pub fn has_recipient(&self, log: LogId, source: Option<ConnectionId>) -> bool {
+        self.recipients.iter_connections(log).any(|connection| {
+            Some(connection) != source
+                && (self.outbound.get(&(log.site, connection)))
+                    .is_some_and(|outbound| outbound.carries_log(log))
+        })
+    }
+
     /// Raises the urgencies in `class` if one of the live `facts` of `site` is urgent.
     pub fn classify_facts(
         &mut self,
