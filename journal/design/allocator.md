@@ -15,7 +15,7 @@ The load is a slice of three ports of five nodes, whose holders have the dense f
 | mimalloc 3.7, preloaded, without huge pages | 7.0; 12.4 | 7.7 to 8.4 | no |
 | that, purging at once | | 7.2 | no |
 | mimalloc, preloaded, with huge pages | 6.0; 9.9 | not measured; a vessel's node had 65 MB resident against 48 | no |
-| **glibc until the heap exceeds 32 MB, then mimalloc with huge pages** | | glibc's | yes |
+| **glibc until the heap exceeds 32 MB, then mimalloc with huge pages** | | 6.5 to 6.6 | yes |
 | jemalloc | not built. Its crate needs `make`, and it was [larger and no faster](../measurements/replication-cost.md) on small nodes | | no |
 
 A leaf's CPU time was the same with both allocators: 0.36 to 0.39 s. So mimalloc would only cost it memory.
@@ -34,6 +34,8 @@ Separate runs differed by 10% with the host's load, and hid the gain. So each po
 | both, without huge pages | 176, 153, 173 | 134 to 153 | |
 
 That is about 7% of a holder's thread, with a spread as large, and 12% of the console in one run.
+
+A port of five busy nodes also ran under libfaketime, with no wrong alert.
 
 ## Costs
 

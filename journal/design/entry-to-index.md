@@ -54,7 +54,7 @@ A short run on empty disks never shows it.
 ## Wrong guesses
 
 - That file creation and appends would block the thread. They did not, but this host's ext4 showed no waits for a journal, and other disks may.
-- That two fleets in a row could be compared. The host's load moved them by 10%.
+- That two fleets in a row could be compared. The host's load moved them by 10%. Three later runs that were to time the first two changes in real nodes are void: the host withheld up to 43% of the CPU time.
 
 ## What stands in the way
 
