@@ -26,6 +26,15 @@ average of 40 to 140, so the versions ran at the same time, and only those in on
 - **A witness of `noisy_address` was already minimal,** and proving that took 0.8 ms: each of its 50 events was tried without. These evaluations now count as reads, so they end a decider's slice.
 - **Sketches.** The built-in pack's common channels, such as blocked packets and failed logins, cannot meet most rules together. A rule collects such channels as their sketches pass 256 KiB. `noisy_address` has one channel, and still probes it.
 
+On the dense fleet without faults, the busiest nodes of twelve ports were sampled for 10 s at two times of one run. *After* has the first two changes, the allocator, and the changes of other parts.
+
+| samples, at 40 s and at 110 s | 0.3.4 | after |
+| --- | --- | --- |
+| the engine and the index | 2,010; 1,810 | 1,540; 1,230 |
+| derivation | 1,120; 1,080 | 630; 610 |
+| urgency, still unchanged | 500; 500 | 530; 560 |
+| allocation | 1,730; 1,810 | 1,130; 1,070 |
+
 ## Stalls
 
 The protocol thread of an open node was sampled 2,000 times a second for 86 s, in three ports of five nodes with the dense fleet's rate.
