@@ -30,6 +30,8 @@ const DEMOTION_MS: i64 = 600_000;
 #[derive(Clone, Copy, PartialEq)]
 pub enum ReportQueue {
     Live,
+    /// On a console, the verdicts of a storm or a backlog whose events are recent.
+    Recent,
     Backlog,
     /// Reported verdicts that a revocation may have changed.
     Revocation,
@@ -39,7 +41,13 @@ pub enum ReportQueue {
 }
 
 impl ReportQueue {
-    pub const ALL: [Self; 4] = [Self::Live, Self::Backlog, Self::Revocation, Self::Reopening];
+    pub const ALL: [Self; 5] = [
+        Self::Live,
+        Self::Recent,
+        Self::Backlog,
+        Self::Revocation,
+        Self::Reopening,
+    ];
 }
 
 impl From<Priority> for ReportQueue {

@@ -7,6 +7,7 @@ use hmesh_verdict::read_episode;
 use super::Mesh;
 use crate::context::{REPLICA_SYNC_MS, ReportQueue, Signal};
 use crate::detect::decider::Tier;
+use crate::detect::reporter::select_report_queue;
 use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::fleet::restore_servers;
 use crate::fleet::uplink::report_silent_mirror;
@@ -305,9 +306,8 @@ impl Mesh {
             // The alert store syncs an alert before it lists it, and the sites refill the log.
             let mut positions = Coverage::default();
             positions.insert_position(position);
-            self.replicas
-                .verdicts
-                .queue_reports(priority.into(), &positions);
+            let queue = select_report_queue(&self.context, entry, priority);
+            self.replicas.verdicts.queue_reports(queue, &positions);
         } else if site == self.context.identity.site {
             self.context.durability.next_batch.verdicts[ReportQueue::from(priority) as usize]
                 .insert_position(position);

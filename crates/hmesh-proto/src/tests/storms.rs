@@ -118,3 +118,25 @@ fn a_storm_across_sites_is_decided_although_one_of_its_first_owners_has_just_die
     fleet.run_for(2 * TIMELY_MS);
     assert_eq!(count_alerts(&fleet), EPISODE_COUNT);
 }
+
+#[test]
+fn a_console_reports_a_storms_recent_verdict_before_the_old_ones_of_a_heal() {
+    let mut fleet = Fleet::start(&[("port", 1)]);
+    let credentials = fleet.get_credentials(0);
+    let mut body = build_verdict(&build_key(SMALL_RULE, "target"), Proof::default());
+    fleet.apply_input(fleet.console, |mesh, now| {
+        for (epoch, age_ms) in [(1, 180_000), (2, 0), (3, 180_000)] {
+            body.time_ms = now.unix_ms - age_ms;
+            let log = build_log_id(&credentials, Stream::Verdict, epoch);
+            let position = crate::Position { log, sequence: 0 };
+            mesh.handle_verdict_entry(
+                position,
+                &body.clone().sign(&credentials),
+                crate::wire::Priority::Backlog,
+            );
+        }
+        let positions = std::iter::from_fn(|| mesh.replicas.verdicts.pop_unreported());
+        let epochs = positions.map(|(_, position)| position.log.epoch);
+        assert_eq!(Vec::from_iter(epochs), [2, 1, 3]);
+    });
+}

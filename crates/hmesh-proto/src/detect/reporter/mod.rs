@@ -10,7 +10,9 @@ mod single_source;
 use hmesh_api::{Output, ReportPause};
 use hmesh_identity::{NodeId, Role, SiteId};
 use hmesh_verdict::alert::VerdictOutcome;
-use hmesh_verdict::{CheckedVerdict, Verdict, build_export, has_later_version, read_episode};
+use hmesh_verdict::{
+    CheckedVerdict, Verdict, VerdictHeader, build_export, has_later_version, read_episode,
+};
 
 use self::completion::{Completions, Target};
 use self::followed::{Confirmation, Followers};
@@ -22,6 +24,8 @@ use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
 use crate::fleet::ring::RingOwner;
 use crate::log::{Coverage, LogId, Position, Stream};
+use crate::timing::RECENT_EVENT_MS;
+use crate::wire::Priority;
 
 /// Checking this many takes about 3 ms.
 const REPORTED_PER_SLICE: usize = 6;
@@ -38,6 +42,19 @@ pub struct Reporter {
 /// Whether this process lists the alerts in the logs of `site`.
 pub fn reports_site(context: &Context, site: SiteId) -> bool {
     context.identity.role == Role::Console || site == context.identity.site
+}
+
+/// Returns the queue in which the unchecked `verdict` waits on a console. A heal's old episodes delay no new one.
+pub fn select_report_queue(context: &Context, verdict: &[u8], priority: Priority) -> ReportQueue {
+    let is_recent = |header: VerdictHeader| {
+        header.time_ms.abs_diff(context.unix_ms) < RECENT_EVENT_MS.unsigned_abs()
+    };
+    match priority {
+        Priority::Backlog if VerdictHeader::decode(verdict).is_some_and(is_recent) => {
+            ReportQueue::Recent
+        }
+        _ => priority.into(),
+    }
 }
 
 /// Returns the position of the [`VerdictOutcome::RevocationsApplied`] of the current revocations. It
@@ -182,7 +199,7 @@ impl Reporter {
             if position.log.stream == Stream::Control {
                 send_outcome(context, *position, VerdictOutcome::RevocationsApplied);
             } else if let Some(entry) = context.logs.read_entry(*position)
-                && (matches!(queue, ReportQueue::Live | ReportQueue::Backlog)
+                && (!matches!(queue, ReportQueue::Revocation | ReportQueue::Reopening)
                     || may_cite_revoked_key(context, &entry))
             {
                 if *queue != ReportQueue::Reopening {
