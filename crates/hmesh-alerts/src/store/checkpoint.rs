@@ -4,13 +4,17 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rusqlite::Connection;
+
 use super::{AlertStore, StoreError, connection};
 
-const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
+const CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
 /// A checkpoint does not use the page cache of its connection.
 const CACHE_KIB: i64 = 64;
-/// A WAL of this many pages, 64 MiB, has not started again for a while.
-const LONG_WAL_PAGE_COUNT: i64 = 16_384;
+/// A WAL of this many pages, 32 MiB, has not started again for a while.
+const LONG_WAL_PAGE_COUNT: i64 = 8192;
+/// Commits wait only for a checkpoint that follows one of at most this many pages.
+const MAX_BLOCKING_PAGE_COUNT: i64 = 1024;
 /// How often a checkpoint follows the commits that have overtaken the previous one.
 const MAX_CATCH_UP_COUNT: usize = 4;
 
@@ -35,21 +39,31 @@ impl AlertStore {
         }
     }
 
-    /// Runs a checkpoint. The WAL starts again only after one that no commit has overtaken, which a
-    /// storm never permits. So beyond `max_page_count` the store reports congestion until then.
+    /// Runs a checkpoint. The WAL starts again only after one that no commit has overtaken. So beyond
+    /// `max_page_count` ever shorter ones follow, and the commits wait for the last. While they do not get
+    /// short, as in a storm, the store reports congestion.
     async fn limit_wal(&self, max_page_count: i64) -> Result<(), StoreError> {
-        if self.run_checkpoint().await?.page_count < max_page_count {
+        let mut progress = self.run_checkpoint().await?;
+        if progress.page_count < max_page_count {
             return Ok(());
         }
-        self.0.is_wal_draining.store(true, Relaxed);
         for _ in 0..MAX_CATCH_UP_COUNT {
-            self.flush().await?;
-            let sequence = self.0.alert_count.load(Relaxed);
-            let progress = self.run_checkpoint().await?;
-            if progress.copied_count == progress.page_count
-                && sequence == self.0.alert_count.load(Relaxed)
-            {
+            let former = std::mem::replace(&mut progress, self.run_checkpoint().await?);
+            if progress.page_count < former.page_count {
                 break;
+            } else if progress.page_count - former.copied_count <= MAX_BLOCKING_PAGE_COUNT {
+                let job = self.run_blocking(|shared, database| {
+                    let connection = connection::open_connection(&shared.path, CACHE_KIB)?;
+                    let _writer = database.writer.lock();
+                    copy_wal(&connection)
+                });
+                progress = job.await?;
+                // Otherwise a reader has an older snapshot.
+                if progress.copied_count == progress.page_count {
+                    break;
+                }
+            } else {
+                self.0.is_wal_draining.store(true, Relaxed);
             }
         }
         Ok(())
@@ -57,17 +71,20 @@ impl AlertStore {
 
     pub(crate) async fn run_checkpoint(&self) -> Result<WalProgress, StoreError> {
         self.run_blocking(|shared, _| {
-            let connection = connection::open_connection(&shared.path, CACHE_KIB)?;
-            connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| {
-                let (page_count, copied_count) = (row.get(1)?, row.get(2)?);
-                Ok(WalProgress {
-                    page_count,
-                    copied_count,
-                })
-            })
+            copy_wal(&connection::open_connection(&shared.path, CACHE_KIB)?)
         })
         .await
     }
+}
+
+fn copy_wal(connection: &Connection) -> rusqlite::Result<WalProgress> {
+    connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| {
+        let (page_count, copied_count) = (row.get(1)?, row.get(2)?);
+        Ok(WalProgress {
+            page_count,
+            copied_count,
+        })
+    })
 }
 
 #[cfg(test)]
@@ -78,21 +95,38 @@ mod tests {
     use crate::AlertStoreOptions;
     use crate::testing::{build_alert, submit_alert};
 
-    #[tokio::test]
-    async fn a_long_wal_holds_back_a_storm_and_then_starts_again() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = AlertStore::open(directory.path(), AlertStoreOptions::for_console()).unwrap();
-        for index in 0..1000 {
-            submit_alert(&store, index, build_alert(&index.to_string(), 1));
+    /// Stores alerts that take more than [`MAX_BLOCKING_PAGE_COUNT`] pages of the WAL.
+    async fn store_alerts(store: &AlertStore, first_index: u64) {
+        for index in first_index..first_index + 100 {
+            submit_alert(store, index, build_alert(&index.to_string(), 1));
+            store.flush().await.unwrap();
         }
-        store.flush().await.unwrap();
-        store.limit_wal(LONG_WAL_PAGE_COUNT).await.unwrap();
-        assert_eq!(store.get_report_pause(), ReportPause::None);
-        store.limit_wal(1).await.unwrap();
-        assert_eq!(store.get_report_pause(), ReportPause::Backlog);
-        let page_count = store.run_checkpoint().await.unwrap().page_count;
-        submit_alert(&store, 1000, build_alert("last", 1));
-        store.flush().await.unwrap();
-        assert!(store.run_checkpoint().await.unwrap().page_count < page_count / 2);
+    }
+
+    #[tokio::test]
+    async fn a_long_wal_holds_back_a_storm_only_if_checkpoints_lag_and_then_starts_again() {
+        for is_lagging in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let store =
+                AlertStore::open(directory.path(), AlertStoreOptions::for_console()).unwrap();
+            // No checkpoint passes the snapshot of this reader.
+            let reader = connection::open_connection(&store.0.path, CACHE_KIB).unwrap();
+            if is_lagging {
+                reader
+                    .execute_batch("BEGIN; SELECT * FROM metadata")
+                    .unwrap();
+            }
+            store_alerts(&store, 0).await;
+            store.limit_wal(LONG_WAL_PAGE_COUNT).await.unwrap();
+            assert_eq!(store.get_report_pause(), ReportPause::None);
+            store_alerts(&store, 100).await;
+            store.limit_wal(1).await.unwrap();
+            assert_eq!(store.get_report_pause() == ReportPause::Backlog, is_lagging);
+            drop(reader);
+            let page_count = store.run_checkpoint().await.unwrap().page_count;
+            submit_alert(&store, 1000, build_alert("last", 1));
+            store.flush().await.unwrap();
+            assert!(store.run_checkpoint().await.unwrap().page_count < page_count / 2);
+        }
     }
 }
