@@ -215,14 +215,14 @@ pub struct Incident {
     pub scope_revision: u64,
 }
 
-/// Describes the account and the host of an event, as keys of [`Incident::successes`], each with its value.
-pub(crate) fn list_targets<'a>(
+/// Describes the account and the host of an event, as keys of [`Incident::successes`].
+pub(crate) fn list_targets(
     site: &str,
-    host: &'a Option<String>,
-    fields: &'a BTreeMap<String, String>,
-) -> Vec<(String, &'a String)> {
-    let account = (fields.get("user.name")).map(|name| (format!("account {name}"), name));
-    let host = (host.as_ref()).map(|host| (format!("host {host} in {site}"), host));
+    host: &Option<String>,
+    fields: &BTreeMap<String, String>,
+) -> Vec<String> {
+    let account = (fields.get("user.name")).map(|name| format!("account {name}"));
+    let host = (host.as_ref()).map(|host| format!("host {host} in {site}"));
     account.into_iter().chain(host).collect()
 }
 
@@ -336,27 +336,16 @@ impl Incident {
         json
     }
 
-    /// Records the successes among the events of `site`. Call it before [`Self::add_evidence`].
+    /// Records the successes among the events of `site`. The caller advances `scope_revision`.
     pub(crate) fn add_successes(&mut self, site: &str, evidence: &SiteEvidence, rules: &RuleSet) {
         let is_success = |event: &&DescribedEvent| {
             (event.rules.iter()).any(|rule| rules.pack().is_success_rule(rule))
         };
-        let known = BTreeSet::from_iter(self.successes.keys().cloned());
-        let mut unseen = Vec::new();
         for event in (evidence.samples.iter().chain(&evidence.events)).filter(is_success) {
-            let time = clamp_time(event.key.time_ms);
-            for (target, value) in list_targets(site, &event.host, &event.fields) {
-                let is_shown = time <= self.last_event_time
-                    && (self.related.contains(value)
-                        || self.entity.values().any(|own| own == value));
-                unseen.extend((!is_shown && !known.contains(&target)).then(|| target.clone()));
-                self.merge_success(target, time);
+            for target in list_targets(site, &event.host, &event.fields) {
+                self.merge_success(target, clamp_time(event.key.time_ms));
             }
         }
-        let has_grown = unseen
-            .iter()
-            .any(|target| self.successes.contains_key(target));
-        self.scope_revision += u64::from(has_grown);
     }
 
     /// Beyond the limit the oldest success is dropped, so that a new one is never hidden.

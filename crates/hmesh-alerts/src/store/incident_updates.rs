@@ -142,7 +142,10 @@ pub fn add_site_evidence(
         updated.add_evidence(&site, evidence);
     }
     if updated.successes != stored.successes {
-        triage::backdate_successes(connection, &mut updated, rules)?;
+        let shown = triage::backdate_successes(connection, &mut updated, rules)?;
+        let has_grown = (updated.successes.keys())
+            .any(|target| !stored.successes.contains_key(target) && !shown.contains(target));
+        updated.scope_revision += u64::from(has_grown);
     }
     for rule in rules.rules() {
         updated.add_original_names(rule.definition());

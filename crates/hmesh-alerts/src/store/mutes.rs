@@ -61,17 +61,23 @@ pub fn is_episode_muted(mutes: &[Annotation], stored: &StoredAlert) -> bool {
     covers_decision(mutes, &stored.alert, stored.get_first_decision())
 }
 
-/// Returns the end of the last mute of the rule of `alert`, if `incident` has had an event since. The episode
-/// raises no second alert, so only the incident can show that event.
+/// Returns the end of the last mute of the rule of `alert`, if `incident` has had an event since, or else the
+/// end of the last one after which a success began before the next. The episode raises no second alert, so only
+/// the incident can show that event.
 pub fn find_outlasted_end(
     mutes: &[Annotation],
     alert: &Alert,
     incident: &Incident,
 ) -> Option<Timestamp> {
-    let end = iter_changes(mutes, alert).fold(None, |end: Option<Timestamp>, (start, until)| {
-        until.or(end.map(|end| end.min(start)))
-    })?;
+    let (mut end, mut outlasted_end) = (None::<Timestamp>, None);
+    for (start, until) in iter_changes(mutes, alert) {
+        let has_success = |end: &Timestamp| {
+            (incident.successes.values()).any(|time| (*end..start).contains(time))
+        };
+        outlasted_end = end.filter(has_success).or(outlasted_end);
+        end = until.or(end.map(|end| end.min(start)));
+    }
     let activities = incident.activity.values();
     let mut times = activities.flat_map(|activity| activity.last_event_times.values());
-    times.any(|time| *time >= end).then_some(end)
+    (end.filter(|end| times.any(|time| time >= end))).or(outlasted_end)
 }

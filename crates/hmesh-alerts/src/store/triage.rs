@@ -188,24 +188,27 @@ pub fn has_flagged_alert(
 }
 
 /// Lowers the time of each success of `incident` to that in its alerts' evidence. A site may describe only
-/// the newest events, and a close of release 0.3.3 covers a success by its time.
+/// the newest events, and a close of release 0.3.3 covers a success by its time. Returns the targets of the
+/// successes in that evidence.
 pub fn backdate_successes(
     connection: &Connection,
     incident: &mut Incident,
     rules: &RuleSet,
-) -> Result<()> {
+) -> Result<BTreeSet<String>> {
+    let mut targets = BTreeSet::new();
     let mut select = connection.prepare_cached(SELECT_ALERTS)?;
     for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
         for item in stored?.alert.evidence {
             if !(item.list_matches().iter()).any(|item| rules.pack().is_success_rule(&item.rule)) {
                 continue;
             }
-            for (target, _) in list_targets(&item.site, &item.host, &item.fields) {
+            for target in list_targets(&item.site, &item.host, &item.fields) {
+                targets.insert(target.clone());
                 (incident.successes.entry(target)).and_modify(|time| *time = item.time.min(*time));
             }
         }
     }
-    Ok(())
+    Ok(targets)
 }
 
 /// What an incident was last closed by: a user, or a mute that has ended.
@@ -348,7 +351,6 @@ fn find_new_alert(
         }
         for item in stored.alert.evidence {
             let targets = list_targets(&item.site, &item.host, &item.fields).into_iter();
-            let targets = targets.map(|(target, _)| target);
             // A failure against a target does not cover a later success.
             let targets =
                 targets.filter(|target| incident.successes.get(target) <= Some(&item.time));

@@ -241,27 +241,39 @@ async fn a_close_of_an_incident_with_many_successes_is_one_update() {
     assert_eq!(report_count.await.unwrap(), 1);
 }
 
-/// V132, open: see journal/bugs/console/V132-second-mute-hides-a-break-in.md.
-#[tokio::test]
-#[should_panic(expected = "the login between the mutes is hidden")]
-async fn an_event_between_two_mutes_opens_the_muted_incident() {
+/// Returns whether a muted incident is open after the login of `root` at each of `delays_ms` from the end of a
+/// first mute. The second begins 2 s after that end.
+async fn is_open_after_logins(delays_ms: &[i64]) -> bool {
     let (_directory, server) = TestServer::start_console().await;
     let end_ms = 5 * TIMESPAN_MS + 60_000;
     insert_mute(&server, 0, Some(end_ms)).await;
     submit_alert(&server.store, 0, build_alert("a", 5));
     insert_mute(&server, end_ms + 2000, Some(DAY_MS)).await;
-    add_event(
-        &server,
-        1,
-        (SUCCESS, end_ms + 1000),
-        ["port-01", "gate", "root"],
-    )
-    .await;
-    assert_eq!(
-        server.list_first_sequences("state=open").await,
-        [1],
-        "the login between the mutes is hidden"
-    );
+    for delay_ms in delays_ms {
+        let event = (SUCCESS, end_ms + delay_ms);
+        add_event(&server, 1, event, ["port-01", "gate", "root"]).await;
+    }
+    let is_open = server.list_first_sequences("state=open").await == [1];
+    assert_eq!(server.put_state(1, "closed", 1).await, 200);
+    assert!(server.list_first_sequences("state=open").await.is_empty());
+    is_open
+}
+
+#[tokio::test]
+async fn an_event_between_two_mutes_opens_the_muted_incident() {
+    for delays_ms in [&[1000][..], &[1000, 3000], &[3000, 0]] {
+        let is_open = is_open_after_logins(delays_ms).await;
+        assert!(is_open, "the login between the mutes is hidden");
+    }
+    assert!(!is_open_after_logins(&[-1, 2000]).await);
+}
+
+/// V132, partly fixed: see journal/bugs/console/V132-second-mute-hides-a-break-in.md.
+#[tokio::test]
+#[should_panic(expected = "the repeated login between the mutes is hidden")]
+async fn a_repeated_login_between_two_mutes_opens_the_muted_incident() {
+    let is_open = is_open_after_logins(&[-1, 1000]).await;
+    assert!(is_open, "the repeated login between the mutes is hidden");
 }
 
 #[tokio::test]
@@ -467,9 +479,7 @@ async fn a_stale_close_is_refused_although_two_stores_have_the_same_last_sequenc
     assert_eq!(status, 409, "the stale close hides an unseen alert");
 }
 
-/// V135, open: see journal/bugs/console/V135-guarded-close-covers-a-late-login.md.
 #[tokio::test]
-#[should_panic(expected = "the close covers an unseen login")]
 async fn a_guarded_close_refuses_a_late_success_against_a_host_that_had_only_failures() {
     let (_directory, server) = TestServer::start_console().await;
     submit_alert(&server.store, 0, build_alert("a", 1));
