@@ -66,6 +66,27 @@ fn a_holder_that_answers_nothing_gets_one_window_of_requests_and_then_loses_its_
 }
 
 #[test]
+fn a_console_shares_its_requests_for_pages_between_two_holders() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    for index in 0..8 {
+        let key = build_key(LARGE_RULE, &index.to_string());
+        fleet.submit_events(0, &key, 0..240);
+        fleet.submit_events(1, &key, 240..480);
+    }
+    let count_requests =
+        |fleet: &mut Fleet| [0, 1].map(|host| fleet.get_mesh(host).context.counters.proof_requests);
+    // The first attempt follows a verdict after 10 s, and no retry is due.
+    fleet.run_for(8000);
+    let former_counts = count_requests(&mut fleet);
+    fleet.run_for(8000);
+    let counts = count_requests(&mut fleet);
+    assert!(
+        counts[0] > former_counts[0] && counts[1] > former_counts[1],
+        "{former_counts:?}, then {counts:?}"
+    );
+}
+
+#[test]
 fn a_console_awaits_a_page_while_its_holder_reports_progress() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
     let (console, key) = (fleet.console, build_key(LARGE_RULE, "target"));

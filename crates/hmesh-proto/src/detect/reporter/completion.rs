@@ -348,7 +348,9 @@ impl Reporter {
             return self.conclude_job(context, replicas, job);
         };
         let holders = find_holders(site);
-        let connection = holders[job.attempt as usize % holders.len()];
+        // The holders share the first attempts, and each retry asks the other.
+        let index = job.target.get_position().sequence + u64::from(job.attempt);
+        let connection = holders[index as usize % holders.len()];
         (job.request_id, job.connection) = (context.allocate_id(), connection);
         // The first attempt uses the index, since a holder may still have the former pack.
         let (former_rule, timeout_ms) =
