@@ -15,7 +15,7 @@ A count of each message kind on 0.3.4 gave this, in bytes for each observation (
 | requests for copies, and their answers | 22 |
 | the rest | 23 |
 
-The mirrors' share is too high, because the mirrors of the fleet's start still had subscriptions for half of the run. A verdict normally goes to two.
+The mirrors' share is too high: it fell in the run's second half, probably as the mirrors of the fleet's start ended their subscriptions. A verdict normally goes to two.
 
 The usual witness has 50 events in 45 chunks of 9 sites. It is the earliest crossing and has no spare event, so there is no cheaper one to choose.
 Each event needs a head of 65 bytes, a path of 192 and its entry: about 17 kB a witness. The decider checks it, and the console checks it again.
@@ -43,7 +43,7 @@ A dictionary holds what its channel has carried, and restarts at 512 KiB. A peer
 | change | result |
 | --- | --- |
 | one tree for the check of a stored chunk's head and for its path | the chunk is hashed once instead of twice |
-| the console asks both of a site's holders for pages, instead of the first | halves that holder's pages. Not timed |
+| the console asks both of a site's holders for pages, instead of the first | each gets about half. Not measured on real processes |
 | a cache of recent trees | not built. A tree with its entries has 10 kB, and a week's witness shares no chunk with the last one |
 | no check of a stored chunk's head | not built. That check finds damage that the checksums have missed, and starts its repair |
 | 16 lanes with AVX-512, vectorized by the compiler | **no gain**: 8.6 µs a tree against 8.1, in three alternating runs on a shared AMD host |
