@@ -10,6 +10,7 @@ mod encoding;
 mod fleet_table;
 mod nomination;
 mod open_previews;
+mod partitioned_map;
 mod plan;
 mod preview;
 mod record;

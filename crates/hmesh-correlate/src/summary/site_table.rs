@@ -15,13 +15,14 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::encoding::{BatchWriter, Period, visit_entries, visit_records};
+use super::partitioned_map::{PartitionedMap, get_partition};
 use super::plan::{Counter, CounterId, SummaryPlan};
 use super::record::{Change, Content, Entry, Record, Slice, get_day};
 use crate::encoding::count_values;
-use crate::entity_map::{EntityMap, LOOKUPS_PER_PREFETCH, prefetch_entries};
+use crate::entity_map::{LOOKUPS_PER_PREFETCH, prefetch_entries};
 use crate::evidence::copy_bytes;
 use crate::prefetch::prefetch_slice;
-use crate::{CompactBytes, Fact, PARTITION_BITS, Rule, hash_entity, split_postings};
+use crate::{CompactBytes, Fact, Rule, hash_entity, split_postings};
 
 /// The length from which an exported batch takes no further record.
 pub const FULL_BATCH_BYTES: usize = 16 << 10;
@@ -31,8 +32,8 @@ const FULL_SEGMENT_BYTES: usize = 256 << 10;
 const MAX_VISITED_RECORDS: usize = 1 << 15;
 /// A longer record is exported in parts, which the owner merges.
 const MAX_EXPORTED_ENTRIES: usize = 16_384;
-/// An entry of an [`EntityMap`] and its buckets, at their average load.
-const RECORD_BYTES: usize = size_of::<(CompactBytes, OpenRecord)>() * 7 / 4;
+/// An entry of a [`PartitionedMap`] and its indexes, at their average load.
+const RECORD_BYTES: usize = size_of::<(CompactBytes, OpenRecord)>() * 3 / 2;
 
 struct OpenRecord {
     record: Record,
@@ -51,31 +52,16 @@ fn measure_slot(entity: &CompactBytes) -> usize {
     RECORD_BYTES + usize::from(entity.spilled()) * entity.len()
 }
 
-fn get_partition(entity_hash: u64) -> u16 {
-    (entity_hash >> (u64::BITS - PARTITION_BITS)) as u16
-}
-
 /// The open records of one day.
 #[derive(Default)]
 struct Day {
-    /// By partition.
-    buckets: FxHashMap<u16, EntityMap<OpenRecord>>,
+    records: PartitionedMap<OpenRecord>,
     generation: u32,
     heap_bytes: usize,
     /// The partition at which the next sealing starts.
     next_partition: u16,
     /// The value of [`SiteTable::change_count`] at its last change.
     changed_at: u64,
-}
-
-impl Day {
-    /// Returns the partitions from `first` on that have records.
-    fn list_partitions(&self, first: u16) -> Vec<u16> {
-        let mut partitions = Vec::from_iter(self.buckets.keys().copied());
-        partitions.retain(|partition| *partition >= first);
-        partitions.sort_unstable();
-        partitions
-    }
 }
 
 /// Which records of a day [`SiteTable::seal_records`] takes.
@@ -324,12 +310,10 @@ impl SiteTable {
         let Some(state) = self.days.get(&day) else {
             return;
         };
-        let lookups = postings.iter().filter_map(|(partition, facts)| {
-            Some((
-                state.buckets.get(partition)?,
-                &facts[0].contribution.key.entity[..],
-            ))
-        });
+        let entities = postings
+            .iter()
+            .map(|(_, facts)| &facts[0].contribution.key.entity[..]);
+        let lookups = entities.map(|entity| (state.records.get_entries(), entity));
         for open in prefetch_entries(lookups) {
             prefetch_slice(&open.record.0);
         }
@@ -361,25 +345,16 @@ impl SiteTable {
         }
         let state = self.days.entry(day).or_default();
         state.changed_at = self.change_count;
-        let (records, mut added_bytes) = (state.buckets.entry(partition).or_default(), 0);
-        let hash = records.compute_hash(&key.entity);
-        let index = match records.find_index(hash, &key.entity) {
-            Some(index) => {
-                records[index].1.is_recent = true;
-                index
-            }
-            None => {
-                added_bytes = measure_slot(&key.entity);
-                let open = OpenRecord {
-                    record: Record::default(),
-                    generation: state.generation.saturating_add(self.first_generation),
-                    is_recent: false,
-                    publishes_all_events: false,
-                };
-                records.push_entry(hash, copy_bytes(&key.entity), open)
-            }
-        };
-        let open = &mut records[index].1;
+        let (open, is_new) = state
+            .records
+            .open_value((partition, &key.entity), || OpenRecord {
+                record: Record::default(),
+                generation: state.generation.saturating_add(self.first_generation),
+                is_recent: false,
+                publishes_all_events: false,
+            });
+        open.is_recent = !is_new;
+        let mut added_bytes = usize::from(is_new) * measure_slot(&key.entity);
         let (former_bytes, generation) = (measure_entries(&open.record), open.generation);
         for (contribution, leaf, slot) in counted {
             let counter = &self.plan.counters[leaf.counter];
@@ -413,11 +388,9 @@ impl SiteTable {
     /// Makes every later fact of `entity` in `times` cause an update, even if its counter is saturated. An
     /// entity and day without an open record needs nothing, because its next record starts empty.
     pub fn publish_all_events(&mut self, entity: &[u8], times: &Range<i64>) {
-        let partition = get_partition(hash_entity(entity));
         let days = self.days.range_mut(get_day(times.start)..);
         for (_, state) in days.take_while(|(day, _)| **day <= get_day(times.end - 1)) {
-            let bucket = state.buckets.get_mut(&partition);
-            if let Some(open) = bucket.and_then(|records| records.find_value_mut(entity)) {
+            if let Some(open) = state.records.find_value_mut(entity) {
                 open.publishes_all_events = true;
             }
         }
@@ -442,11 +415,11 @@ impl SiteTable {
         counters: &CounterMap,
         batches: &mut Vec<Vec<u8>>,
     ) {
-        let Some(bucket) = (self.days.get(&day)).and_then(|day| day.buckets.get(&partition)) else {
+        let Some(state) = self.days.get(&day) else {
             return;
         };
         let mut exporter = Exporter::new(self, counters, batches);
-        for (entity, open) in bucket.iter_entries() {
+        for (entity, open) in state.records.iter_partition(partition) {
             let generation = open.generation;
             exporter.put_record(Period { day, generation }, entity, &open.record);
         }
@@ -527,14 +500,13 @@ impl SiteTable {
             |slot: u32| Some(&self.plan.counters[self.counters_by_slot[slot as usize]?]);
         let (mut writer, mut visited_count, mut freed_bytes) = (BatchWriter::default(), 0, 0);
         let first_partition = std::mem::take(&mut state.next_partition);
-        for partition in state.list_partitions(first_partition) {
+        for partition in state.records.list_partitions(first_partition) {
             if writer.output.len() >= FULL_SEGMENT_BYTES || visited_count >= MAX_VISITED_RECORDS {
                 state.next_partition = partition;
                 break;
             }
-            let mut records = state.buckets.remove(&partition).unwrap_or_default();
-            visited_count += records.count_entries();
-            records.retain_entries(|entity, open| {
+            state.records.retain_partition(partition, |entity, open| {
+                visited_count += 1;
                 if std::mem::take(&mut open.is_recent) && sealing == Sealing::Idle {
                     return true;
                 }
@@ -546,9 +518,7 @@ impl SiteTable {
                 writer.put_record(Period { day, generation }, entity, &open.record);
                 false
             });
-            (state.buckets).extend((records.count_entries() > 0).then_some((partition, records)));
         }
-        state.buckets.shrink_to_fit();
         state.generation += u32::from(freed_bytes > 0);
         state.heap_bytes -= freed_bytes;
         self.heap_bytes -= freed_bytes;
@@ -562,11 +532,11 @@ impl SiteTable {
             return (Vec::new(), None);
         };
         let mut writer = BatchWriter::default();
-        for partition in state.list_partitions(first_partition) {
+        for partition in state.records.list_partitions(first_partition) {
             if writer.output.len() >= FULL_SEGMENT_BYTES {
                 return (writer.output, Some(partition));
             }
-            for (entity, open) in state.buckets[&partition].iter_entries() {
+            for (entity, open) in state.records.iter_partition(partition) {
                 let generation = open.generation;
                 writer.put_record(Period { day, generation }, entity, &open.record);
             }
