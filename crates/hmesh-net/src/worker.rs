@@ -17,12 +17,14 @@ use crate::{Transport, TransportEvent, TransportMetrics};
 
 /// The granularity of the timers of tokio and of the mesh.
 const TICK_INTERVAL: Duration = Duration::from_millis(1);
-/// The packet rate is measured over at least this time.
-const RATE_INTERVAL: Duration = Duration::from_secs(2);
+/// The load is measured over at least this time.
+const LOAD_INTERVAL: Duration = Duration::from_secs(2);
 /// Sent and received. From this rate on, the ticks cause fewer wake-ups than the packets would.
-const WORKER_PACKETS_PER_SECOND: f64 = 2000.0;
-/// The worker ends below this rate.
-const INLINE_PACKETS_PER_SECOND: f64 = WORKER_PACKETS_PER_SECOND / 2.0;
+const WORKER_PACKETS_PER_SECOND: f64 = 1000.0;
+/// The caller's share of a core. A less busy one gains nothing that would pay for the ticks and their delay.
+const WORKER_CPU_SHARE: f64 = 0.2;
+/// The worker ends when either measure falls below this share of its threshold.
+const INLINE_LOAD: f64 = 0.4;
 /// From this size of the queued events on, the worker leaves datagrams in the socket, so that QUIC slows
 /// their senders down.
 const MAX_EVENT_BYTES: usize = 128 << 10;
@@ -142,23 +144,23 @@ struct Worker {
     thread: JoinHandle<()>,
 }
 
-/// A [`Transport`] that runs in the caller's task while it has little traffic, and otherwise on a thread.
+/// A [`Transport`] that runs in the caller's task, and on a thread while both are busy.
 ///
-/// In each turn, call [`Self::prepare_turn`], and then take the events before firing any timer.
+/// In each turn, call [`Self::review_load`] and [`Self::prepare_turn`], and then take the events before firing any timer.
 pub struct AdaptiveTransport {
     transport: Arc<Mutex<Transport>>,
     worker: Option<Worker>,
     /// Taken from the worker. They precede all other events.
     events: EventQueue,
-    /// The start of the present measurement of the packet rate, and the packet count at that time.
-    rate_start: (Instant, u64),
+    /// The start of the present measurement of the load, and the packet count and the caller's CPU time then.
+    load_start: (Instant, u64, Duration),
 }
 
 impl AdaptiveTransport {
     /// Starts without a thread.
     pub fn new(transport: Transport) -> Self {
         Self {
-            rate_start: (Instant::now(), transport.count_packets()),
+            load_start: (Instant::now(), transport.count_packets(), Duration::ZERO),
             transport: Arc::new(Mutex::new(transport)),
             worker: None,
             events: EventQueue::default(),
@@ -207,14 +209,13 @@ impl AdaptiveTransport {
         }
     }
 
-    /// Calls [`Self::review_packet_rate`]. Then waits until the worker has read the
+    /// Waits until the worker has read the
     /// socket recently, or a turn's worth of events is queued.
     ///
     /// So a pause of the process or of the worker alone makes the caller late, as it does without a worker,
     /// and never makes its peers seem silent. The wait also bounds the queued commands.
     pub async fn prepare_turn(&mut self) {
         let now = Instant::now();
-        self.review_packet_rate(now);
         while let Some(worker) = &self.worker {
             {
                 let mut shared = worker.exchange.lock();
@@ -232,19 +233,21 @@ impl AdaptiveTransport {
         }
     }
 
-    /// Starts or stops the worker, if a measurement of the packet rate ends by `now`.
-    pub fn review_packet_rate(&mut self, now: Instant) {
-        let (start_time, start_count) = self.rate_start;
+    /// Starts or stops the worker, if a measurement of the load ends by `now`. `get_cpu_time` is that of the caller's thread.
+    pub fn review_load(&mut self, now: Instant, get_cpu_time: impl FnOnce() -> Duration) {
+        let (start_time, start_count, start_cpu_time) = self.load_start;
         let interval = now.saturating_duration_since(start_time);
-        if interval < RATE_INTERVAL {
+        if interval < LOAD_INTERVAL {
             return;
         }
-        let packet_count = self.measure_traffic().packet_count;
-        self.rate_start = (now, packet_count);
+        let (packet_count, cpu_time) = (self.measure_traffic().packet_count, get_cpu_time());
+        self.load_start = (now, packet_count, cpu_time);
         let rate = (packet_count - start_count) as f64 / interval.as_secs_f64();
+        let cpu_share = (cpu_time.saturating_sub(start_cpu_time)).div_duration_f64(interval);
+        let load = (rate / WORKER_PACKETS_PER_SECOND).min(cpu_share / WORKER_CPU_SHARE);
         let result = match self.worker {
-            None if rate >= WORKER_PACKETS_PER_SECOND => self.start_worker(),
-            Some(_) if rate < INLINE_PACKETS_PER_SECOND => {
+            None if load >= 1.0 => self.start_worker(),
+            Some(_) if load < INLINE_LOAD => {
                 let result = self.transport.lock().register_socket();
                 result.map(|()| self.stop_worker())
             }

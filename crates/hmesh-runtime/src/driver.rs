@@ -425,6 +425,7 @@ impl Driver {
                 () = &mut timer => {}
                 () = self.alerts.wait_for_pause_change(pause), if pause != ReportPause::None => {}
             }
+            (self.transport).review_load(Instant::now().into(), get_thread_cpu_time);
             self.transport.prepare_turn().await;
             let turn_start = Instant::now();
             let Some(deadline_ms) = self.run_turn(&mut shared.state.lock(), event, message) else {

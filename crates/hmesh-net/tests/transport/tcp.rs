@@ -150,7 +150,8 @@ async fn transports_on_their_own_threads_open_and_use_a_tunnel() {
                 payload: vec![0],
             });
         }
-        transport.review_packet_rate(std::time::Instant::now() + Duration::from_secs(2));
+        let interval = Duration::from_secs(2);
+        transport.review_load(std::time::Instant::now() + interval, || interval);
         assert!(transport.has_worker());
         transport
     });

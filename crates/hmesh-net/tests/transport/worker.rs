@@ -14,8 +14,9 @@ struct Pair {
     subject: AdaptiveTransport,
     peer: Transport,
     dial: NetworkCommand,
-    /// The time of the packet rate's measurements, which only the tests advance.
-    rate_time: Instant,
+    /// The clocks of the measurements of the load, which only the tests advance.
+    load_time: Instant,
+    cpu_time: Duration,
 }
 
 impl Pair {
@@ -37,9 +38,10 @@ impl Pair {
             subject: AdaptiveTransport::new(subject),
             peer,
             dial,
-            rate_time: Instant::now() + Duration::from_secs(3600),
+            load_time: Instant::now() + Duration::from_secs(2),
+            cpu_time: Duration::ZERO,
         };
-        pair.measure_rate(0);
+        pair.measure_load(0, 0);
         let event = pair.receive_event().await;
         assert!(matches!(event, TransportEvent::Connected { .. }));
         pair
@@ -64,8 +66,8 @@ impl Pair {
         events
     }
 
-    /// Sends `packet_count` packets, and ends a measurement of the packet rate of 2.5 s.
-    fn measure_rate(&mut self, packet_count: usize) {
+    /// Sends `packet_count` packets, and ends a measurement of 2.5 s in which the caller has used `cpu_percent`.
+    fn measure_load(&mut self, packet_count: usize, cpu_percent: u64) {
         for _ in 0..packet_count {
             self.subject.execute(NetworkCommand::Probe {
                 address: self.peer.local_address(),
@@ -73,8 +75,9 @@ impl Pair {
                 payload: vec![0],
             });
         }
-        self.rate_time += Duration::from_millis(2500);
-        self.subject.review_packet_rate(self.rate_time);
+        self.load_time += Duration::from_millis(2500);
+        self.cpu_time += Duration::from_millis(25 * cpu_percent);
+        self.subject.review_load(self.load_time, || self.cpu_time);
     }
 
     fn send_to_subject(&mut self, payload: Vec<u8>) {
@@ -98,19 +101,26 @@ fn get_payload(event: TransportEvent) -> Option<Vec<u8>> {
 }
 
 #[tokio::test]
-async fn messages_keep_their_order_while_the_thread_follows_the_packet_rate() {
+async fn messages_keep_their_order_while_the_thread_follows_the_load() {
     let mut pair = Pair::connect().await;
     let expected = Vec::from_iter((0..240).map(|index| vec![index; 100]));
     let (mut received, mut echoed) = (Vec::new(), Vec::new());
-    let phases = [(3000, false), (6000, true), (0, false), (6000, true)];
-    for (payloads, (packet_count, has_worker)) in expected.chunks(60).zip(phases) {
+    let phases = [
+        (1500, 90, false),
+        (9000, 15, false),
+        (3000, 25, true),
+        (0, 90, false),
+        (3000, 25, true),
+        (3000, 5, false),
+    ];
+    for (payloads, (packet_count, cpu_percent, has_worker)) in expected.chunks(40).zip(phases) {
         for payload in payloads {
             pair.send_to_subject(payload.clone());
             pair.subject.execute(build_send(ACCEPTED, payload.clone()));
         }
         let events = pair.run_peer(Duration::from_millis(10)).await;
         echoed.extend(events.into_iter().filter_map(get_payload));
-        pair.measure_rate(packet_count);
+        pair.measure_load(packet_count, cpu_percent);
         assert_eq!(pair.subject.has_worker(), has_worker);
     }
     while received.len() < expected.len() || echoed.len() < expected.len() {
@@ -126,7 +136,7 @@ async fn messages_keep_their_order_while_the_thread_follows_the_packet_rate() {
 #[tokio::test]
 async fn the_thread_stops_reading_when_its_queue_is_full_and_a_close_discards_that() {
     let mut pair = Pair::connect().await;
-    pair.measure_rate(6000);
+    pair.measure_load(3000, 50);
     (0..1000).for_each(|_| pair.send_to_subject(vec![0; 10_000]));
     pair.run_peer(Duration::from_millis(190)).await;
     assert!(pair.subject.get_metrics().site.received_bytes < 1 << 20);
@@ -144,7 +154,7 @@ async fn the_thread_stops_reading_when_its_queue_is_full_and_a_close_discards_th
 #[tokio::test]
 async fn a_stuck_caller_completes_no_handshake_and_then_gets_what_its_socket_holds() {
     let mut pair = Pair::connect().await;
-    pair.measure_rate(6000);
+    pair.measure_load(3000, 50);
     let NetworkCommand::Dial { address, scope, .. } = pair.dial else {
         unreachable!()
     };
