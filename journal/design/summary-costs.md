@@ -34,7 +34,7 @@ A property test first demanded every candidate of an owner that evaluates only o
 
 ## Fewer records: not built
 
-There are still 1.1 records for each observation. They average under 10 bytes, so they are about 11 of the 275 bytes between sites, and an owner's 4,000 a second now take under 2% of a core.
+There are still 1.1 records for each observation. In a slice they averaged under 10 bytes, which extrapolates to about 11 of the dense fleet's 275 bytes between sites, without the headers of their packets. An owner's 4,000 a second now take about 2% of a core.
 
 | idea | why not |
 | --- | --- |

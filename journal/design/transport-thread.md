@@ -18,7 +18,7 @@ A leaf sends 22 packets a second, and [a wake-up costs it more than the work](no
 
 Segmentation offload, delayed acknowledgements and reads in batches [existed already](transport.md).
 
-The first version started the worker at 2,000 packets a second. Five of the dense fleet's open nodes stayed below that with a thread at 23 to 30%, whereas a node with many packets and
+The first version started the worker at 2,000 packets a second. The dense fleet's plants and several delegates stayed below that with a busy protocol thread, whereas a node with many packets and
 little work would only get the delay. It now starts at 1,000 packets a second and a fifth of a core, and ends when either falls to 40% of that. That version has not been timed.
 
 ## What assumed one thread
@@ -45,7 +45,7 @@ The host was saturated by other work, and withheld up to 11% of the time.
 | the console in those three | 11.9, 13.5, 19.7 | 9.6, 10.4, 13.5 | 10.3, 10.0, 14.5 | 9.8, 9.7, 15.1 |
 
 The console's row has only its protocol thread. A slice's nodes have few links, and a fifth of the dense fleet's packets. On the dense fleet, with the first version and the other changes of that day,
-14 of 15 profiled nodes had no transport work on their protocol thread. Their workers took 22% of the samples, 3 to 18% of a core.
+the busiest nodes of all 12 ports had no transport work on their protocol thread, and their workers took 8 to 18% of a core. Those of the three plants had started no worker, and spent a fifth of their time in the transport.
 
 **The cost:** the process uses more CPU time in all, 0.3 to 1.6% of a core in those slices, and each hop between busy nodes waits up to 2 ms longer. In one pair of separate runs,
 on cores that compilers shared, the median detection took 128 ms instead of 111.
