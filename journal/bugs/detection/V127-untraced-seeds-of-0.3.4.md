@@ -14,4 +14,12 @@
 | 20217 | a finding and four alerts are up to 76 s late | The two that were traced were decided within 3 s. They reached the console 101 ms after the end of a fault that limited the only open site to 256 kbit/s, during which the console's links to that site timed out. This resembles [V17](V17-proof-requests-collapse.md) and [V18](V18-roles-move-under-their-own-load.md); what filled the link is not traced | Open |
 | `copies` 3010 | a false alert by node, like seed 1058 of [N242](N242-failing-seeds-of-0.3.3.md) | It was seen during the work on 0.3.4. On the last commit of that release, seeds 3000 to 3059 all pass, which is no fix | Open |
 
+On that commit, three of about 220 further seeds of `copies` (from 3060) have a false alert by node. They belong to N242, whose rule is not built. Their logs show:
+
+| seed | circumstances |
+| --- | --- |
+| 3095 | a vessel decides 2.8 s after the end of a saturation that delayed all its messages by 20 s. The originals are ashore |
+| 3192 | just after a one-way cut, an owner gives up two sites as silent, one after 555 ms and without a link, and its answer counts as complete |
+| 3262 | 1.7 s after a one-way cut of a port's node, a vessel gives up the owner as silent. The originals are at another node of that port |
+
 [Two older seeds](../../design/awaiting-copies.md) had a false alert by node on 0.3.3, and were not run again. In one, the node with every event is stopped almost all the time. In the other, its site answers nothing for 30 s.
