@@ -35,4 +35,5 @@ independently, that is 22% of the time (computed). A new shore site is flagged w
 
 - A member that has just been cut off counts as responsive until its failure is detected.
 - A site whose holders all start from old copies of their disks, or some of them from empty ones, believes their stored state until its mirrors have sent the rest.
+- A wiped node whose configuration names no other member takes itself for the whole site until a member or a console reaches it ([V138](../bugs/storage/V138-wiped-seed-claims-completeness.md)).
 - A mirror that has lost its own disk, while the others are down, answers as if the site were new.

@@ -5,6 +5,7 @@ pub mod decider_progress;
 pub mod directory;
 mod exchange;
 mod liveness;
+pub mod member_lists;
 mod mirror;
 mod mirror_pushes;
 mod names;

@@ -226,6 +226,7 @@ impl<'a> Generator<'a> {
                 Message::SiteRetentions(vec![(site, self.generate_time())])
             }
             3 if self.generate_value() => Message::RequestSubstitute,
+            3 if self.generate_value() => Message::MemberList(self.generate_members()),
             3 if self.generate_value() => {
                 Message::ReachedSites(self.generate_list(Self::generate_site))
             }
@@ -449,12 +450,7 @@ impl<'a> Generator<'a> {
             1 => SiteMessage::RequestMembers {
                 known: self.generate_list(Self::generate_node),
             },
-            2 => SiteMessage::Members(self.generate_list(|this| {
-                (
-                    this.generate_identity().certificate,
-                    this.generate_address(),
-                )
-            })),
+            2 => SiteMessage::Members(self.generate_members()),
             3 if self.generate_value() => SiteMessage::CompareMembers(self.generate_value()),
             3 if self.generate_value() => SiteMessage::MembersDiffer,
             4 if self.generate_value() => {
@@ -554,6 +550,15 @@ impl<'a> Generator<'a> {
             15 => SiteMessage::FoundHosts(self.generate_list(Self::generate_value)),
             _ => SiteMessage::Summary(self.generate_coverage()),
         }
+    }
+
+    fn generate_members(&mut self) -> Vec<(hmesh_identity::Certificate, std::net::SocketAddr)> {
+        self.generate_list(|this| {
+            (
+                this.generate_identity().certificate,
+                this.generate_address(),
+            )
+        })
     }
 
     fn generate_address(&mut self) -> std::net::SocketAddr {

@@ -6,6 +6,7 @@ use hmesh_identity::Role;
 use super::Mesh;
 use crate::fleet::decider_progress::handle_progress;
 use crate::fleet::directory::is_shore_node;
+use crate::fleet::member_lists::handle_console_list;
 use crate::fleet::site_status::handle_site_status;
 use crate::fleet::summaries::Delivery;
 use crate::fleet::uplink::{handle_reached_sites, handle_silent_mirror};
@@ -155,6 +156,12 @@ impl Mesh {
                 handle_reached_sites(&mut self.context, connection, sites)
             }
             Message::Servers(list) => handle_servers(&mut self.context, connection, list),
+            Message::MemberList(members) if self.context.identity.role == Role::Console => {
+                (self.member_lists).handle_site_list(&mut self.context, connection, members)
+            }
+            Message::MemberList(members) if peer.role == Role::Console => {
+                handle_console_list(&mut self.context, connection, members)
+            }
             Message::RequestSubstitute => handle_substitute_request(&mut self.context, connection),
             Message::Dialled { address, is_seed } => {
                 handle_dialled(&mut self.context, connection, address, is_seed)

@@ -35,6 +35,7 @@ use crate::detect::reporter::{Reporter, get_revocation_marker, reports_site};
 use crate::fleet::congestion::Congestion;
 use crate::fleet::decider_progress::broadcast_progress;
 use crate::fleet::directory::is_vessel_node;
+use crate::fleet::member_lists::MemberLists;
 use crate::fleet::preview::{PreviewRelay, PreviewSender, prepare_summaries};
 use crate::fleet::ring::{Notifier, RingOwner};
 use crate::fleet::route_check::RouteCheck;
@@ -102,6 +103,7 @@ pub struct Mesh {
     pub(crate) route_check: RouteCheck,
     pub(crate) gateway: Gateway,
     congestion: Congestion,
+    member_lists: MemberLists,
     pub(crate) shore_contact: ShoreContact,
     pub(crate) uplink_budget: UplinkBudget,
     pub(crate) feed_server: SummaryServer,
@@ -181,6 +183,7 @@ impl Mesh {
             preview_sender: PreviewSender::default(),
             preview_relay: PreviewRelay::default(),
             proof_server: ProofServer::default(),
+            member_lists: MemberLists::default(),
             congestion: Congestion::default(),
             evidence_repair: EvidenceRepair::default(),
             abandoned_searches: AbandonedSearches::default(),
@@ -585,6 +588,7 @@ impl Mesh {
             );
         } else {
             reconcile_console(&mut self.context, &mut self.replicator);
+            self.member_lists.reconcile_lists(&mut self.context);
             (self.reporter).reconcile_source_checks(&mut self.context, &self.replicator);
             self.reporter.reconcile_completions(
                 &mut self.context,

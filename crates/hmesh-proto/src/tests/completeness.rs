@@ -128,21 +128,43 @@ fn a_stale_or_emptied_archive_that_starts_first_claims_no_complete_answer() {
     }
 }
 
-/// V138, open. The other nodes list only the first in `mesh.peers`, and it lists none of them.
+/// Returns a port of four nodes with four events. All list only the first in `mesh.peers`, which has lost its disk
+/// and is stopped, as the others are.
+fn stop_port_and_wipe_seed(key: &Key) -> Fleet {
+    let mut fleet = Fleet::create(&[("port", 4)]);
+    (fleet.hosts.iter_mut()).for_each(|host| host.config.peers.truncate(1));
+    fleet.start_hosts();
+    fleet.submit_events(0, key, 0..2);
+    fleet.submit_events(1, key, 2..4);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(get_complete_score(&mut fleet, 0, key), Some(4.0));
+    (1..4).for_each(|host| fleet.stop_host(host));
+    wipe_hosts(&mut fleet, 0..1);
+    fleet
+}
+
+#[test]
+fn a_wiped_seed_that_meets_no_member_claims_no_complete_answer_once_a_console_has_reached_it() {
+    let key = build_key(LARGE_RULE, "target");
+    let mut fleet = stop_port_and_wipe_seed(&key);
+    let console = fleet.console;
+    [0, console]
+        .into_iter()
+        .for_each(|host| fleet.restart_host(host));
+    fleet.run_for(TIMELY_MS);
+    expect_exact_or_partial(&mut fleet, 0, &key, 4, REPAIR_MS);
+    assert_eq!(get_complete_count(&mut fleet, console, "port", &key), None);
+    (1..4).for_each(|host| fleet.restart_host(host));
+    expect_recovery(&mut fleet, 0, &key, 4);
+}
+
+/// V138, open. The node has the inputs of a new site of one node.
 #[test]
 #[should_panic(expected = "the wiped seed claims a complete score")]
 fn a_wiped_seed_that_meets_no_member_claims_no_complete_score() {
-    let (mut fleet, key) = (
-        Fleet::create(&[("port", 4)]),
-        build_key(LARGE_RULE, "target"),
-    );
-    (fleet.hosts.iter_mut()).for_each(|host| host.config.peers.truncate(1));
-    fleet.start_hosts();
-    fleet.submit_events(1, &key, 0..4);
-    fleet.run_for(REPAIR_MS);
-    assert_eq!(get_complete_score(&mut fleet, 0, &key), Some(4.0));
-    (1..4).for_each(|host| fleet.stop_host(host));
-    wipe_hosts(&mut fleet, 0..1);
+    let key = build_key(LARGE_RULE, "target");
+    let mut fleet = stop_port_and_wipe_seed(&key);
+    fleet.stop_host(fleet.console);
     fleet.restart_host(0);
     fleet.run_for(REPAIR_MS);
     let score = get_complete_score(&mut fleet, 0, &key);

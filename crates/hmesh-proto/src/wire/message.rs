@@ -558,6 +558,9 @@ pub enum Message {
     AcceptsPacked,
     /// A message of this channel, in the encoding of the channel's `Packer`.
     Packed(Priority, ByteBuf),
+    /// From a console, its copy of the receiver's site's members. The receiver answers with its other members.
+    /// Releases before 0.3.5 skip it.
+    MemberList(Vec<(Certificate, SocketAddr)>),
 }
 
 impl Message {

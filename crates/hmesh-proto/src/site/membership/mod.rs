@@ -42,7 +42,7 @@ use crate::config::MeshConfig;
 use crate::placement::{REPLICA_COUNT, compute_role_key, count_delegates};
 
 /// Four times the largest supported site.
-const MAX_MEMBERS: usize = 4000;
+pub const MAX_MEMBERS: usize = 4000;
 const FANOUT: usize = 16;
 /// A failure changes the view at once, but arrivals are collected for this long. Otherwise a start
 /// or a heal would pass through many views, each with its own tree and delegates.
