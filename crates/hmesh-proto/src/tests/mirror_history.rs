@@ -87,32 +87,3 @@ fn a_mirror_s_replacement_copies_the_history_once_a_console_relies_on_it() {
         count_held_entries(fleet, replacement, origin) == HISTORY_ENTRIES
     });
 }
-
-#[test]
-fn an_unused_mirror_catches_up_slowly_while_its_thread_is_busy() {
-    for is_busy in [false, true] {
-        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
-        let (origin, mirror) = (0, 1);
-        fleet.network.isolated = [mirror].into();
-        submit_entities(&mut fleet, origin, 0..HISTORY_ENTRIES);
-        fleet.run_for(20_000);
-        fleet.network.isolated.clear();
-        let mut arrival_times_ms = Vec::new();
-        fleet.run_until(20_000, |fleet| {
-            fleet.apply_input(mirror, |mesh, now| {
-                let time = hmesh_api::ProcessorTime {
-                    running_us: i64::from(is_busy) * 700 * now.monotonic_ms,
-                    waiting_us: 0,
-                };
-                mesh.record_processor_time(now, time);
-            });
-            let entry_count = count_held_entries(fleet, mirror, origin);
-            arrival_times_ms.extend((entry_count > 0).then_some(fleet.now.monotonic_ms));
-            entry_count == HISTORY_ENTRIES
-        });
-        // Two batches follow the first window.
-        let duration_ms = fleet.now.monotonic_ms - arrival_times_ms[0];
-        let expected_ms = if is_busy { 6000..8000 } else { 0..1000 };
-        assert!(expected_ms.contains(&duration_ms), "{duration_ms} ms");
-    }
-}

@@ -27,7 +27,7 @@ pub struct BacklogOffer {
     /// What the neighbour was told to omit.
     pub(super) omitted: Coverage,
     /// The `Restore` messages that the neighbour has yet to confirm.
-    pub(super) restore_count: usize,
+    restore_count: usize,
 }
 
 impl BacklogOffer {

@@ -4,9 +4,6 @@
 //! recent evidence at once, and tells its partner to omit the rest. It takes that too once it has had the role
 //! for as long as the copy would take, or as soon as another process relies on it. So it wastes no copy that
 //! would outlast the role, and the history lacks a mirror for at most twice as long as otherwise.
-//!
-//! A heal gives the usual mirrors a backlog too, for which no alert waits. So for [`MAX_HISTORY_DELAY_MS`], a mirror
-//! requests an unused history in batches, and faster than [`COPIED_ENTRIES_PER_MS`] only while its thread is not busy.
 
 use hmesh_identity::SiteId;
 
@@ -15,18 +12,13 @@ use crate::context::Context;
 use crate::link::{SubscriptionKey, get_site_keys};
 use crate::log::{ChunkId, Coverage};
 use crate::timing::{MAX_HISTORY_DELAY_MS, RECENT_EVENT_MS};
-use crate::wire::{Message, Priority, SyncMessage};
+use crate::wire::{Message, SyncMessage};
 
 /// The rate of a copy that shares the thread with live evidence and other copies.
 const COPIED_ENTRIES_PER_MS: u64 = 5;
-/// About one window of a link between shore sites, which is in flight before an omission arrives.
-const BATCH_ENTRIES: u64 = 16_384;
-const BATCH_INTERVAL_MS: i64 = (BATCH_ENTRIES / COPIED_ENTRIES_PER_MS) as i64;
-/// The thread's use is measured over this interval, which is several times the work of a batch.
-const BUSY_INTERVAL_MS: i64 = 500;
 
 /// Why this node holds another site.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub enum HistoryNeed {
     /// A process relies on its history.
     Used,
@@ -44,28 +36,6 @@ pub(super) struct PostponedHistory {
     recent_start_ms: i64,
     /// The time that its copy would take.
     copy_ms: i64,
-    /// When the next batch is requested even if the thread is busy.
-    next_batch_ms: i64,
-}
-
-/// Removes and returns about [`BATCH_ENTRIES`] of `positions`.
-fn take_batch(positions: &mut Coverage) -> Coverage {
-    let (mut batch, mut entry_count) = (Coverage::default(), 0);
-    while entry_count < BATCH_ENTRIES
-        && let Some((chunk, offsets)) = positions.pop_chunk()
-    {
-        entry_count += offsets.len() as u64;
-        batch.insert(chunk.log, chunk.get_range(offsets));
-    }
-    batch
-}
-
-impl Inbound {
-    /// Whether the recent evidence or a batch of the history is in transit.
-    fn is_receiving_batch(&self) -> bool {
-        self.history.is_some()
-            && (self.offer.restore_count > 0 || !self.caught_up[Priority::Backlog as usize])
-    }
 }
 
 impl Replicator {
@@ -112,15 +82,11 @@ impl Replicator {
             .filter(|(log, _)| log.stream.is_evidence())
             .collect();
         context.logs.retain_missing(&mut offered);
-        if offered.count_entries() <= BATCH_ENTRIES && inbound.history.is_none() {
-            return;
-        }
         let copy_ms = (offered.count_entries() / COPIED_ENTRIES_PER_MS) as i64;
         inbound.history = Some(PostponedHistory {
             offered,
             recent_start_ms: context.unix_ms - RECENT_EVENT_MS,
             copy_ms,
-            next_batch_ms: context.clock_ms + BATCH_INTERVAL_MS,
         });
         context.request_reconciliation();
     }
@@ -133,30 +99,22 @@ impl Replicator {
         need: HistoryNeed,
         held_ms: i64,
     ) {
-        // The mirrors of a vessel offer the same history.
-        let mut subscriptions = self.inbound.range(get_site_keys(site));
-        let mut is_idle = subscriptions.all(|(_, inbound)| !inbound.is_receiving_batch())
-            && !(context.membership.processor.measure_use(BUSY_INTERVAL_MS)).is_busy();
         for (key, inbound) in self.inbound.range_mut(get_site_keys(site)) {
-            let is_receiving = inbound.is_receiving_batch();
-            let (Some(history), offer) = (&mut inbound.history, &mut inbound.offer) else {
-                continue;
+            let is_due = |history: &mut PostponedHistory| {
+                held_ms
+                    >= match need {
+                        HistoryNeed::Used => 0,
+                        HistoryNeed::Mirror => history.copy_ms.min(MAX_HISTORY_DELAY_MS),
+                        HistoryNeed::Relay => MAX_HISTORY_DELAY_MS,
+                    }
             };
-            let is_due = need == HistoryNeed::Mirror && held_ms >= history.copy_ms;
-            let age_ms = context.clock_ms - inbound.started_ms;
-            if need == HistoryNeed::Used || held_ms.min(age_ms) >= MAX_HISTORY_DELAY_MS {
-                inbound.history = None;
-                let omitted = std::mem::take(&mut offer.omitted);
-                offer.request_restoration(context, *key, omitted);
-            } else if (is_due || held_ms >= MAX_HISTORY_DELAY_MS)
-                && !offer.omitted.is_empty()
-                && !is_receiving
-                && (std::mem::take(&mut is_idle) || context.clock_ms >= history.next_batch_ms)
-            {
-                history.next_batch_ms = context.clock_ms + BATCH_INTERVAL_MS;
-                context.logs.retain_missing(&mut offer.omitted);
-                let batch = take_batch(&mut offer.omitted);
-                offer.request_restoration(context, *key, batch);
+            if inbound.history.take_if(is_due).is_some() {
+                let omitted = std::mem::take(&mut inbound.offer.omitted);
+                if !omitted.is_empty() {
+                    let entry_count = omitted.count_entries();
+                    tracing::debug!(?need, held_ms, entry_count, "a mirror requests the history");
+                }
+                inbound.offer.request_restoration(context, *key, omitted);
             }
         }
     }
