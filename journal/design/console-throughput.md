@@ -30,6 +30,16 @@ count. Each step is one run beside a run of 0.3.4, and not three.
 | and commits 25 ms apart, a queue of 256; two runs | 1,644 to 1,782 | 95 to 97 | 30 to 31, 69 to 76 | 878 to 941 | 119 to 131, 233 to 530 |
 | and 40 ms, cheaper zstd, no triage of a new incident, a smaller cache, `fdatasync` | 1,030 | 88 | 37, 79 | 711 | 105, 188 |
 
+Three alternating runs of the result, with 3,000 stored alerts and a backlog of 3,000, at a load average of 120:
+
+| | steady: CPU an alert, µs | p99, ms | heal: CPU, µs | p99 of new alerts, ms | largest WAL, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.4 | 1,964, 2,030, 2,053 | 262, 274, 234 | 1,349, 1,190, 1,298 | 1,694, 1,527, 1,661 | 474, 443, 485 |
+| all of the above | 1,278, 1,255, 1,316 | 110, 91, 121 | 863, 807, 858 | 314, 193, 251 | 195, 273, 465 |
+| and a last checkpoint that commits wait for | 1,208, 1,257, 1,214 | 94, 88, 120 | 812, 836, 862 | 253, 221, 349 | 74, 84, 71 |
+
+On that host a heal was stored at 780 to 920 episodes a second, each with up to three verdicts, against 640 to 750. A backlog of 30,000 episodes would take over 30 s.
+
 ## Decisions
 
 - **The search index.** FTS5 writes its pending terms before every statement that has a savepoint, and at every descending rowid. That was one segment for each alert, and 19% of the benchmark.
@@ -46,7 +56,7 @@ count. Each step is one run beside a run of 0.3.4, and not three.
   quarantined as before. A later verdict of a verified episode only enters the coverage. An earlier one is completed, because the first decision determines whether a mute covers the episode.
 - **The follower** sent each lookup in its own packet, and synced nearly every incident by itself. It now takes eight incidents at a time.
 - **Checkpoints.** The WAL starts again only after a checkpoint that no commit has overtaken. It grew beyond its 64 MiB and was truncated again and again (2.8% of the console), and meanwhile storms were paused.
-  Commits now wait for one last short checkpoint.
+  Commits now wait for one last short checkpoint. That bounds the WAL, and changed neither CPU time nor latency measurably.
 
 On 3 ports of 5 and 3 vessels of 2, with 63 alerts a second, the console fell from 38% to 27% of a core, and sent 2.4 MB in place of 3.1 MB. That is one run each, and includes the new allocator. The second
 run shared its cores with compilers.
