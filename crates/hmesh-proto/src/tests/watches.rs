@@ -245,11 +245,16 @@ fn a_busy_key_is_decided_from_its_newest_pages() {
         );
     }
     fleet.run_for(REPAIR_MS);
-    fleet.restart_host(OWNER);
+    fleet.expect_no_alert(&key, 0);
     fleet.network.isolated.clear();
-    fleet.expect_alert(&key, REPAIR_MS);
+    restart_fleet_after(&mut fleet, 1000);
+    fleet.expect_alert(&key, 0);
+    assert_eq!(fleet.get_mesh(OWNER).context.counters.verdicts, 1);
     let fact_count = count_received_facts(&mut fleet);
-    assert!(fact_count < 15_000, "{fact_count} of 30,000 facts");
+    assert!(
+        (64..15_000).contains(&fact_count),
+        "{fact_count} of 30,000 facts"
+    );
 }
 
 #[test]
