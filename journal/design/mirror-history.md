@@ -1,5 +1,13 @@
 # When a mirror copies the history
 
+**The postponement that this page describes was removed. A new mirror copies the history at once, as in 0.3.4.**
+
+- It gained only 0.4 to 4% of the facts indexed in the runs below.
+- It left old evidence with one mirror copy fewer for up to 10 minutes.
+- The test by node ignored a postponed backlog, so it could miss a copy that the mirror did not have yet.
+
+The code and its tests are in commit b8594310, "Postpone a new mirror's copy of the history". A fleet with weeks of history may need the idea, since a copy there outlasts the role.
+
 ## Problem
 
 Each node computes a site's mirrors from the sites and servers that it reaches. So every restart of a server, every cut, and each step of a heal gives the role to other nodes, and each
@@ -19,9 +27,9 @@ The limit: a fault that ends costs no copy, except that the usual mirror fetches
 | a fixed delay of 10 minutes for the history | not built. A mirror that has lost its disk would leave a small history with one copy less for that long |
 | postpone only on a node that holds nothing of the site | not built. A node that has had the role for seconds holds something |
 | a mirror without the history reports a degraded feed | not built. The owner would start two feeds, 1.5 s apart |
-| **wait for as long as the copy would take, up to 10 minutes** | chosen. At worst it doubles the time until the copy is complete |
+| **wait for as long as the copy would take, up to 10 minutes** | built, and removed. At worst it doubles the time until the copy is complete |
 
-The new mirror subscribes as before. A backlog comes newest first, so at the first chunk of a log that is over 10 s old, it tells its partner to omit the rest. `Omit` and `Restore` exist in every release.
+In that commit, the new mirror subscribes as before. A backlog comes newest first, so at the first chunk of a log that is over 10 s old, it tells its partner to omit the rest. `Omit` and `Restore` exist in every release.
 The 10 s cover what the former mirror has missed, so all new evidence gets its full number of copies.
 
 - It stays unsynchronized, so its answers are partial, as during a copy. A feed, an uplink, a console, or a holder that is no mirror makes it request everything at once.
@@ -38,7 +46,7 @@ The commit "Let an unused mirror catch up in its thread's spare time" requests t
 at most 10 minutes. Its test failed: the busy mirror had everything after 130 ms. From reading, the owners of its side still use that mirror in the first seconds of a heal, and any use ends the pacing for good.
 A used mirror should request batches without a pause, and keep its state. That was not built.
 
-## Gain
+## Gain of the postponement
 
 In the harness, the replacement of a port's or a vessel's mirror that returns after 2 s takes 10,752 of 40,000 old entries for each subscription, and not all. That amount does not grow with the history.
 
@@ -51,14 +59,14 @@ On real processes the histories were too short for much gain, since a window and
 
 The host was saturated by other work, so the runs' times say nothing. No fleet with days of history has run.
 
-## Cost
+## Cost of the postponement
 
 - A new mirror has the history later, by up to the copy's own duration or 10 minutes. If a vessel's other mirrors both fail in that time, its gateway uploads the history again.
 - A mirror that restarts fetches what it has missed later too, except for the last 10 s. Its replacement has those entries.
 
 ## What remains
 
-- Each subscription brings one window of 768 KiB before its omission arrives, and the verdict logs in full.
-- The console subscribes at two holders. So on its side of a cut, a cut-off port's new mirror copies at once.
+- Every new mirror starts to copy the whole history. Even with the postponement, each subscription brought one window of 768 KiB and the verdict logs in full, and on the console's side of a cut
+  a cut-off port's new mirror copied at once, because the console subscribes at two holders.
 - `record_unsolicited` counts the pieces that were in flight when a subscription ended. It is a sign of moving roles, and no cost by itself. On 0.3.4 the roles moved throughout the cut, because owners
   spent 17 to 65% of their thread on minimizing witnesses, and leaves replaced them again and again. That they missed their probes is inferred.

@@ -15,10 +15,6 @@ use crate::link::{LOOPBACK, LinkKind, is_dialled};
 use crate::placement::{
     REPLICA_COUNT, compute_rank_key, get_mirror_subject, rank_nodes, rank_replicas,
 };
-use crate::timing::MAX_HISTORY_DELAY_MS;
-
-/// A process that starts finds the mirrors of a site within this time of each other.
-const MIRROR_DISCOVERY_MS: i64 = 10_000;
 
 /// A node and its address, which is `None` for this node.
 pub type Peer = (NodeId, Option<SocketAddr>);
@@ -121,36 +117,6 @@ pub fn find_mirrors(context: &Context, site: SiteId) -> Vec<Peer> {
         .collect()
 }
 
-/// Records that `site` has `mirrors` now.
-pub fn record_mirrors(context: &mut Context, site: SiteId, mirrors: &[Peer]) {
-    if let Some(site) = context.directory.sites.get_mut(&site) {
-        let starts_ms = &mut site.mirror_starts_ms;
-        starts_ms.retain(|(known, _)| mirrors.iter().any(|(node, _)| node == known));
-        for (node, _) in mirrors {
-            if !starts_ms.iter().any(|(known, _)| known == node) {
-                starts_ms.push((*node, context.clock_ms));
-            }
-        }
-    }
-}
-
-/// Whether mirrors serve `site`, and the mirror `node` may lack its history, because it has been one for much
-/// less time than another.
-fn is_new_holder(context: &Context, site: SiteId, node: NodeId) -> bool {
-    let is_mirrored =
-        !context.is_own_site(site) && !context.directory.live_shore_sites.contains(&site);
-    let Some(site) = context.directory.sites.get(&site).filter(|_| is_mirrored) else {
-        return false;
-    };
-    let starts_ms = &site.mirror_starts_ms;
-    let age_ms = (starts_ms.iter().find(|(known, _)| *known == node))
-        .map_or(0, |(_, start_ms)| context.clock_ms - start_ms);
-    age_ms < MAX_HISTORY_DELAY_MS
-        && (starts_ms.first()).is_some_and(|(_, first_ms)| {
-            context.clock_ms - first_ms > 2 * age_ms + MIRROR_DISCOVERY_MS
-        })
-}
-
 /// Whether the peer on `connection` knows the same sites as this process.
 fn shares_directory(context: &Context, connection: ConnectionId) -> bool {
     context
@@ -233,18 +199,7 @@ pub fn is_current_holder(context: &Context, site: SiteId, connection: Connection
 /// Returns a link to a node that holds the logs of `site`. Each asker ranks the holders
 /// differently, so the owners of one partition rarely share a server.
 pub fn require_holder(context: &mut Context, site: SiteId) -> Option<ConnectionId> {
-    let holders = rank_holders(context, site);
-    let mut established = holders.clone();
-    established.retain(|(node, _)| !is_new_holder(context, site, *node));
-    // A dial takes less time than a new mirror's copy of the history.
-    if established.len() < holders.len() {
-        let connection = choose_link(context, established.clone());
-        let mut addresses = established.iter().filter_map(|(_, address)| *address);
-        if connection.is_some() || addresses.any(|address| context.links.is_dial_recent(address)) {
-            return connection;
-        }
-    }
-    choose_link(context, holders)
+    choose_link(context, rank_holders(context, site))
 }
 
 /// Returns the members, this node among them, that have the most of this site's evidence.
@@ -270,10 +225,7 @@ pub fn rank_holders(context: &Context, site: SiteId) -> Vec<Peer> {
     } else {
         find_mirrors(context, site)
     };
-    holders.sort_by_key(|(node, address)| {
-        let is_new = is_new_holder(context, site, *node);
-        (is_new, address.is_some(), compute_rank_key(subject, node.0))
-    });
+    holders.sort_by_key(|(node, address)| (address.is_some(), compute_rank_key(subject, node.0)));
     holders
 }
 

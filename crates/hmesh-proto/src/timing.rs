@@ -16,8 +16,6 @@ pub const BACKLOG_PAUSE_MS: i64 = 3000;
 pub const COPY_WAIT_MS: i64 = 30_000;
 /// An older event is late. This covers a change of gateway that is followed by a change of mirror.
 pub const RECENT_EVENT_MS: i64 = 10_000;
-/// A new mirror postpones its copy of the history for at most this long. A restart and most cuts ashore are shorter.
-pub const MAX_HISTORY_DELAY_MS: i64 = 600_000;
 /// Added to the retention period, so that nodes whose clocks differ agree on what is needed.
 pub const CLOCK_MARGIN_MS: i64 = DAY_MS;
 /// The wait of each of the next two deciders; several times a verdict's way through the site.

@@ -10,10 +10,10 @@ use crate::detect::replicas::Replicas;
 use crate::fleet::summaries::SummaryServer;
 use crate::link::{get_site_keys, is_dialled};
 use crate::routing::{
-    Peer, choose_link, find_mirrors, get_role_index, is_delegate, rank_holders, record_mirrors,
-    require_holder, require_peer_link, require_relay,
+    Peer, choose_link, find_mirrors, get_role_index, is_delegate, rank_holders, require_holder,
+    require_peer_link, require_relay,
 };
-use crate::site::replication::{HistoryNeed, Inbound, Replicator};
+use crate::site::replication::{Inbound, Replicator};
 use crate::wire::{Priority, Purpose};
 
 /// With two holders, neither can withhold a verdict from a console.
@@ -77,27 +77,6 @@ fn is_site_requested(replicator: &Replicator, feed_server: &SummaryServer, site:
         })
 }
 
-/// Whether any process needs this node's history of `site`. The site itself and its `mirrors` have other sources.
-fn is_history_used(
-    context: &Context,
-    replicator: &Replicator,
-    feed_server: &SummaryServer,
-    site: SiteId,
-    mirrors: &[Peer],
-) -> bool {
-    let mut subscriptions = replicator.iter_outbound(get_site_keys(site));
-    feed_server.iter_site_feeds(site).next().is_some()
-        || subscriptions.any(|(key, outbound)| match outbound.purpose {
-            Purpose::Uplink | Purpose::Verdicts => true,
-            Purpose::Mirror if !is_dialled(key.1) => {
-                context.links.get_peer(key.1).is_some_and(|peer| {
-                    peer.site != site && !mirrors.iter().any(|(node, _)| *node == peer.node)
-                })
-            }
-            _ => false,
-        })
-}
-
 /// Whether the peer on `connection` has reported that it may refuse evidence for lack of space.
 fn is_peer_exhausted(context: &Context, connection: ConnectionId) -> bool {
     context.links.get(connection).is_some_and(|link| {
@@ -135,7 +114,6 @@ fn reconcile_mirror(
     site: SiteId,
 ) {
     let mirrors = find_mirrors(context, site);
-    record_mirrors(context, site, &mirrors);
     let rank = mirrors
         .iter()
         .position(|(node, _)| *node == context.identity.node);
@@ -153,16 +131,6 @@ fn reconcile_mirror(
     } else {
         Purpose::Mirror
     };
-    let need = match rank {
-        _ if is_history_used(context, replicator, feed_server, site, &mirrors) => HistoryNeed::Used,
-        Some(_) => HistoryNeed::Mirror,
-        None => HistoryNeed::Relay,
-    };
-    let held_ms = context.clock_ms - replica.get_need_start_ms(context.clock_ms);
-    replicator.reconcile_history(context, site, need, held_ms);
-    if replicator.has_postponed_history(site) {
-        replicas.record_backlog(site, context.clock_ms);
-    }
     let is_source_live = context.directory.live_shore_sites.contains(&site);
     let lower_mirrors = rank
         .filter(|_| !is_source_live)
@@ -209,7 +177,6 @@ fn reconcile_mirror(
 /// Subscribes a console to the verdicts of every site.
 pub fn reconcile_console(context: &mut Context, replicator: &mut Replicator) {
     for site in context.directory.list_sites() {
-        record_mirrors(context, site, &find_mirrors(context, site));
         let mut holders = rank_holders(context, site);
         for index in 0..CONSOLE_HOLDER_COUNT {
             let Some(connection) = choose_link(context, holders.clone()) else {

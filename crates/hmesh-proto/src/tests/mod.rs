@@ -35,7 +35,6 @@ mod leaves;
 mod mesh_renewal;
 mod messages;
 mod metered_uplink;
-mod mirror_history;
 mod monitoring;
 mod networks;
 mod notices;

@@ -20,11 +20,7 @@ fn cut_links(
     }
 }
 
-pub(super) fn find_mirror_hosts(
-    fleet: &mut Fleet,
-    observer: HostIndex,
-    host: HostIndex,
-) -> Vec<HostIndex> {
+fn find_mirror_hosts(fleet: &mut Fleet, observer: HostIndex, host: HostIndex) -> Vec<HostIndex> {
     let site = fleet.get_identity(host).site;
     let mirrors = find_mirrors(&fleet.get_mesh(observer).context, site);
     let find_host = |node| (0..fleet.console).find(|host| fleet.get_identity(*host).node == node);

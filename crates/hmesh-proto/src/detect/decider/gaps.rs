@@ -269,9 +269,7 @@ impl Gaps {
             // backlogs of this node's site.
             if (is_single_site || !context.directory.is_vessel(site))
                 && (ring.is_feed_relaying_backlog(context, site, BACKLOG_PAUSE_MS)
-                    // A mirror that serves a feed postpones nothing, so this feed has another source.
                     || !context.is_own_site(site)
-                        && !replicator.has_postponed_history(site)
                         && replicator.is_receiving_backlog(
                             context,
                             replicas,

@@ -90,10 +90,9 @@ impl Replicas {
     }
 
     pub fn mark_needed(&mut self, site: SiteId, clock_ms: i64) {
-        if let Some(replica) = self.sites.get_mut(&site) {
-            replica.need_start_ms = replica.get_need_start_ms(clock_ms);
-            replica.needed_ms = clock_ms;
-        }
+        self.sites
+            .entry(site)
+            .and_modify(|replica| replica.needed_ms = clock_ms);
     }
 
     /// Sets [`Replica::is_synchronized`] and [`Replica::is_first_holder`].

@@ -77,8 +77,6 @@ pub struct Replica {
     floor_ms: i64,
     pub opened_ms: i64,
     needed_ms: i64,
-    /// When it last ceased to be idle.
-    need_start_ms: i64,
     handing_off_ms: i64,
 }
 
@@ -162,14 +160,6 @@ impl Replica {
     pub fn is_idle(&self, clock_ms: i64) -> bool {
         clock_ms - self.needed_ms > IDLE_MS
     }
-
-    /// Returns since when this replica has not been idle.
-    pub fn get_need_start_ms(&self, clock_ms: i64) -> i64 {
-        match self.is_idle(clock_ms) {
-            true => clock_ms,
-            false => self.need_start_ms,
-        }
-    }
 }
 
 #[derive(Default)]
@@ -229,7 +219,6 @@ impl Replicas {
             keyed_logs: BTreeSet::new(),
             floor_ms: i64::MIN,
             needed_ms: i64::MIN / 2,
-            need_start_ms: context.clock_ms,
             handing_off_ms: context.clock_ms,
         };
         let revoked = replica.exclude_revoked(site, &context.logs.revoked);

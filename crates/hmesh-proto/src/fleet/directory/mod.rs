@@ -50,8 +50,6 @@ pub struct Site {
     pub substitutes: Substitutes,
     /// On a mirror of this site, the state of each lower-ranked one.
     pub mirror_pushes: BTreeMap<NodeId, MirrorPush>,
-    /// The mirrors in this process's view, each with the time since which it has been one.
-    pub mirror_starts_ms: Vec<(NodeId, i64)>,
     /// Whether `servers` are those of a minority of the site, so that the rest must be searched for.
     pub has_minority_servers: bool,
     /// The `ServerList::lacks_history` that came with `servers`.
@@ -197,7 +195,6 @@ impl Directory {
             servers: Vec::new(),
             substitutes: Substitutes::default(),
             mirror_pushes: BTreeMap::new(),
-            mirror_starts_ms: Vec::new(),
             has_minority_servers: false,
             has_incomplete_servers: false,
             is_open: false,

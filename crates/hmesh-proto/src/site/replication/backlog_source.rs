@@ -19,13 +19,13 @@ const EXCLUSIVE_MS: i64 = 10_000;
 /// How long all neighbours send after that, so that a source cannot withhold what it claims to hold.
 const SHARED_MS: i64 = 2000;
 
-/// The state of one inbound subscription. A mirror uses only the omissions.
+/// The state of one inbound subscription to this node's site.
 #[derive(Default)]
 pub struct BacklogOffer {
     /// The evidence that the neighbour held at its subscription and this node lacked, if that is much.
     offered: Coverage,
     /// What the neighbour was told to omit.
-    pub(super) omitted: Coverage,
+    omitted: Coverage,
     /// The `Restore` messages that the neighbour has yet to confirm.
     restore_count: usize,
 }
@@ -34,21 +34,6 @@ impl BacklogOffer {
     /// Whether the neighbour's `CaughtUp` covers all that it holds.
     pub(super) fn is_unrestricted(&self) -> bool {
         self.omitted.is_empty() && self.restore_count == 0
-    }
-
-    /// Asks the neighbour for the missing ones of `positions`, which it was told to omit.
-    pub(super) fn request_restoration(
-        &mut self,
-        context: &mut Context,
-        (site, connection): SubscriptionKey,
-        mut positions: Coverage,
-    ) {
-        context.logs.retain_missing(&mut positions);
-        if !positions.is_empty() {
-            self.restore_count += 1;
-            let message = Message::Sync(site, SyncMessage::Restore(positions));
-            context.links.send(connection, message);
-        }
     }
 }
 
@@ -128,13 +113,20 @@ impl Replicator {
             }
             let mut restored = std::mem::replace(&mut inbound.offer.omitted, omitted.clone());
             restored.subtract(omitted);
+            context.logs.retain_missing(&mut restored);
             if !omitted.is_empty() {
                 let message = SyncMessage::Omit(omitted.clone());
                 context
                     .links
                     .send(*connection, Message::Sync(site, message));
             }
-            (inbound.offer).request_restoration(context, (site, *connection), restored);
+            if !restored.is_empty() {
+                inbound.offer.restore_count += 1;
+                let message = SyncMessage::Restore(restored);
+                context
+                    .links
+                    .send(*connection, Message::Sync(site, message));
+            }
         }
     }
 

@@ -15,7 +15,6 @@ mod expired;
 mod filter;
 mod outbound;
 mod partial_expiry;
-mod postponed_history;
 mod receive;
 mod recent;
 mod recipients;
@@ -44,7 +43,6 @@ pub use self::outbound::Outbound;
 pub use self::partial_expiry::{
     EXPIRED_STATE_NAME, ExpiredArrivals, review_partial_expiries, send_partial_expiry,
 };
-pub use self::postponed_history::HistoryNeed;
 use self::recent::RecentChunks;
 use self::resumption::build_sketch_answer;
 pub use self::send::{ChangeClass, request_heads};
@@ -130,8 +128,6 @@ pub struct Inbound {
     /// The hash of this gateway's last `OfferSketch`, and the positions that it described.
     sketched: Option<(u64, Coverage)>,
     offer: BacklogOffer,
-    /// Set on a mirror until it must have the history.
-    history: Option<postponed_history::PostponedHistory>,
     /// What has arrived from others since a gateway was last told what this mirror holds.
     superseded: Coverage,
     /// When a part of `superseded` was last reported during a backlog.
@@ -160,7 +156,6 @@ impl Inbound {
             is_answer_deferred: false,
             sketched: None,
             offer: BacklogOffer::default(),
-            history: None,
             superseded: Coverage::default(),
             superseded_report_ms: i64::MIN / 2,
             has_unreported_history: false,
@@ -438,9 +433,6 @@ impl Replicator {
                 }
                 if purpose.carries_stream(Stream::Evidence, !is_dialled(connection)) {
                     send_partial_expiry(context, key, &covered);
-                }
-                if purpose == Purpose::Mirror && !context.is_own_site(site) {
-                    self.offer_history(context, key, &covered);
                 }
                 if purpose == Purpose::Mirror && context.directory.is_vessel(site) {
                     self.expect_backlog(context, key, covered);

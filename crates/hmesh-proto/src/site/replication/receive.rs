@@ -62,13 +62,11 @@ impl Replicator {
             Ok(change) if change.offsets.is_empty() && !change.has_new_head => {
                 context.counters.duplicate_records += 1;
                 self.omit_superseded(context, key);
-                self.omit_history(context, key, piece.chunk);
             }
             Ok(change) => {
                 if context.directory.is_vessel(log.site) && !context.is_own_site(log.site) {
                     self.record_superseded(key, piece, &change);
                 }
-                self.omit_history(context, key, piece.chunk);
                 return Some(change);
             }
             Err(refusal) => {
