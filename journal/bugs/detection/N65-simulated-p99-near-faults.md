@@ -2,7 +2,7 @@
 - Class: P
 - State: open
 - Found by: the simulator
-- Test: the expected failures `an_alert_by_node_is_timely_after_a_slow_member_has_stopped` and `the_p99_under_random_faults_is_within_its_limit`. `cargo run --profile simulation -p hmesh-sim --example simulate -- --count 2000` printed "P2 is broken"
+- Test: the expected failure `an_alert_by_node_is_timely_after_a_slow_member_has_stopped`. `cargo run --profile simulation -p hmesh-sim --example simulate -- --count 2000` printed "P2 is broken"
 - Cost: none, since nothing has changed
 - Remaining: those classes can exceed the 5 s of P2. None is lost
 
@@ -40,7 +40,7 @@ On real processes under dense faults, 33 of 117 alerts with two sources only by 
 
 ## The same 60 seeds on 0.3.4
 
-Their p99 now exceeds 5 s, so that assertion is an expected failure, `the_p99_under_random_faults_is_within_its_limit`, with the same seeds and limit. The checks of every promise on these seeds still apply.
+Their p99 exceeded 5 s, so in 0.3.4 that assertion was an expected failure, `the_p99_under_random_faults_is_within_its_limit`, with the same seeds and limit. The checks of every promise on these seeds still applied.
 Of about 500 samples, six exceed 5 s, where 0.3.3 had two, and three are allowed. Five await copies.
 
 | seed | 0.3.3 | 0.3.4 | cause |
@@ -54,3 +54,17 @@ Of about 500 samples, six exceed 5 s, where 0.3.3 had two, and three are allowed
 A shorter wait for the paused peer would pass seed 50, but permits false alerts under overload, and was not built.
 
 On the new seeds 5000 to 5149 the two releases are level. The p99 of 0.3.3 and 0.3.4 is 3.0 and 3.2 s in a site, 3.9 and 3.2 s ashore, 5.3 s for both by satellite, and 4.9 and 4.5 s just after a fault. Of about 1,450 samples, 12 and 9 exceed 4.5 s.
+
+## 0.3.5 hides some of it, and fixes none
+
+The same 60 seeds now have a p99 of 4.1 s near a fault, so `the_p99_under_random_faults_is_within_its_limit` is an ordinary test again. Only seeds 23 (7.0 s) and 11 (5.7 s) exceed 5 s.
+No wait for copies has changed, so another change of timing can bring the others back.
+
+The directed test also stopped failing for a few commits. With ten times of the pause, 500 ms apart, its alert takes 3.4 to 6.2 s, and three exceed 5 s. It now runs all ten; the first is the former case.
+
+On seeds 910000 to 910059 the p99 near a fault was 7.2 s on 0.3.4, 15.0 s with [the postponed history](../../design/mirror-history.md), and 9.2 s after its removal. It is the fifth slowest of about 460 samples.
+
+| seed | with the postponement | cause |
+| --- | --- | --- |
+| 910006 | 21.6 s | the faults aimed at roles hit other hosts than on 0.3.4. One node of a port of two stutters and the other crashes, as in seed 50, and the survivor gives its peer up only after 18 s. After the removal the faults hit other hosts again, and the alert is timely |
+| 910002 | 15.0 s | a required step awaits a port whose only routed node has been killed. 0.3.4 waits as long (15.2 s), but takes no sample of that episode; why not was not traced |

@@ -138,22 +138,30 @@ fn a_side_of_a_vessel_finds_the_only_port_that_it_reaches() {
     }
 }
 
-/// journal/bugs/detection/N65-simulated-p99-near-faults.md. The delay that its peers have measured keeps the paused
-/// member reachable until it is declared dead.
-#[test]
-#[should_panic(expected = "an alert by node is late")]
-fn an_alert_by_node_is_timely_after_a_slow_member_has_stopped() {
-    let mut scenario = build_witness_scenario(Topology::new(&[1, 2], &[]), [0, 2], 41_000);
+/// Returns the latency of an alert by node 1 s after the pause, at `pause_ms`, of a member that has stuttered.
+fn measure_latency_after_pause_ms(pause_ms: i64) -> i64 {
+    let topology = Topology::new(&[1, 2], &[]);
+    let mut scenario = build_witness_scenario(topology, [0, 2], pause_ms + 1000);
     let build_fault = |fault| Fault::Host(Target::Host(1), fault);
     scenario.add_fault(
         10_000,
         50_000,
         build_fault(HostFault::Stutter { stop_ms: 400 }),
     );
-    scenario.add_fault(40_000, 20_000, build_fault(HostFault::Pause));
-    let latency_ms = run_scenario(&scenario).latencies[0].latency_ms;
+    scenario.add_fault(pause_ms, 20_000, build_fault(HostFault::Pause));
+    run_scenario(&scenario).latencies[0].latency_ms
+}
+
+/// journal/bugs/detection/N65-simulated-p99-near-faults.md. The delay that its peers have measured keeps the paused
+/// member reachable until it is declared dead. That time depends on the phase of the probes, so any change of
+/// timing can hide the bug for one `pause_ms`.
+#[test]
+#[should_panic(expected = "an alert by node is late")]
+fn an_alert_by_node_is_timely_after_a_slow_member_has_stopped() {
+    let pause_times_ms = (40_000..45_000).step_by(500);
+    let latencies_ms = Vec::from_iter(pause_times_ms.map(measure_latency_after_pause_ms));
     assert!(
-        latency_ms <= TIMELY_MS,
-        "an alert by node is late: {latency_ms} ms"
+        (latencies_ms.iter()).all(|latency_ms| *latency_ms <= TIMELY_MS),
+        "an alert by node is late: {latencies_ms:?} ms"
     );
 }

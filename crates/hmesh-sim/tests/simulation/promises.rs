@@ -106,7 +106,6 @@ fn random_faults_break_no_promise() {
 }
 
 #[test]
-#[should_panic(expected = "N65")]
 fn the_p99_under_random_faults_is_within_its_limit() {
     for (class, p99_ms) in RANDOM_FAULTS_P99_MS.iter() {
         assert!(
