@@ -49,6 +49,8 @@ On that host a heal was stored at 780 to 920 episodes a second, each with up to 
   It costs up to 40 ms under load, and nothing below 25 verdicts a second. I expected this to be the largest gain, but at 25 ms it was within the noise: most pages belong to an alert, and not to its commit.
 - **A short queue.** A new alert waited behind 2,048 verdicts of a backlog in the store. The rest now wait in the mesh, where live verdicts and then those with recent events come first.
   Smaller batches cost a heal 11 to 19% more CPU.
+  They also failed four simulator tests with "the console has no verified alert". The simulator runs no writer, and relied on a read to commit every pending verdict. A read commits one batch, and none while
+  the writer is behind, so a burst of 160 verdicts stopped its store for good. It now flushes the store. The same assumption lost a mark in the product ([V147](../bugs/console/V147-mark-of-a-pending-alert-is-lost.md)).
 - **zstd.** The documents' dictionary at level 3 made a real proof of 27 kB 18,746 bytes, and level -1 without it 18,775. Level 1 made a document of 13 kB smaller than level 3, 1,566 bytes against 1,625.
   Proofs fell from 9% of the benchmark to 3%. Every release reads these frames.
 - **The writer's cache.** After a page split, SQLite scans its whole page cache at the commit. With 4 MiB in place of 32 that left the profile.

@@ -13,6 +13,8 @@ impl AlertStore {
         alert_id: String,
         node: String,
     ) -> Result<(), StoreError> {
+        // `write` commits one batch, and the alert may be in a later one.
+        self.flush().await?;
         self.annotate_alert(alert_id, |stored| {
             let is_new = !stored.single_source && !stored.single_source_cleared;
             is_new.then_some(Action::MarkSingleSource {

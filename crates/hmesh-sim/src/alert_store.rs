@@ -92,7 +92,15 @@ impl ConsoleStore {
         };
     }
 
-    /// Reads the alerts with a sequence above `after`. A read commits the pending verdicts.
+    /// Commits every pending verdict, in place of `AlertStore::run_writer`, which uses real time.
+    /// A read commits one batch at most, and none while the writer is behind.
+    fn commit_verdicts(&mut self) {
+        let store = self.open_store().clone();
+        (self.runtime.block_on(store.flush())).expect("cannot write to the alert store");
+        assert!(store.is_committed(), "the flush left pending verdicts");
+    }
+
+    /// Commits the pending verdicts, and reads the alerts with a sequence above `after`.
     pub fn list_alerts(&mut self, after: i64) -> AlertListing {
         self.list_collection("alerts", after)
     }
@@ -102,6 +110,7 @@ impl ConsoleStore {
     }
 
     fn list_collection(&mut self, name: &str, mut after: i64) -> AlertListing {
+        self.commit_verdicts();
         let router = build_router(self.open_store().clone(), Arc::new(MockMesh));
         let mut listing = AlertListing::default();
         loop {

@@ -80,6 +80,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_single_source_mark_applies_to_an_alert_beyond_the_first_batch() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = AlertStore::open(directory.path(), AlertStoreOptions::for_console()).unwrap();
+        let mut alert_id = String::new();
+        for index in 0..2 * MAX_BATCH_VERDICTS as u64 {
+            let alert = build_alert(&index.to_string(), 1);
+            alert_id = alert.id.clone();
+            submit_alert(&store, index, alert);
+        }
+        (store.mark_single_source(alert_id.clone(), "node".into()))
+            .await
+            .unwrap();
+        store.flush().await.unwrap();
+        let stored = store.read(move |connection| find_alert(connection, &alert_id));
+        assert!(stored.await.unwrap().unwrap().single_source);
+    }
+
+    #[tokio::test]
     async fn an_alert_overtakes_the_storm_of_another_rule_and_a_flush_commits_both() {
         const STORM_COUNT: u64 = 3 * MAX_BATCH_VERDICTS as u64;
         let directory = tempfile::tempdir().unwrap();
