@@ -107,3 +107,11 @@ A site asks each peer whose echoes are late for its `LinkState`. What went wrong
 - **Two busy holders made a third look slow,** because its round trips to both were late. A busy node now reports a lag, and its answers are not timed.
 - **The question waited in the thin link's streams,** and the declaration came seconds late or not at all. It and its answer are now datagrams.
 - **Equal links with uneven duties still move.** At 128 kbit/s, in two of three seeds the sites with the most mirrors were full while another pair had room, and declared congestion. Only the links' capacities would tell that from thin links, and nothing measures them. At most half of the sites are excused.
+
+## A congested site whose links fail
+
+`a_congested_shore_site_delays_no_alert_that_does_not_involve_it` passes on its own three seeds, but two of five other triples miss its goal of 2 s, with a p99 of 2.3 and 2.4 s.
+So a change of timing can make it fail. With six of 0.3.5's changes to the ring and the proofs disabled, two of the five fail too. 0.3.4 itself was not run on them.
+
+In the two seeds that were traced, the congested site's links fail at 25 s, and alerts with a vessel's evidence take up to 2.9 s until 28 s. From reading, a report of congestion ends with its link,
+so the site counts as a host of mirrors again from its next connection until its next report. Keeping the report across a reconnection was not built.

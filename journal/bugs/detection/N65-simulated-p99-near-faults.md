@@ -67,4 +67,7 @@ On seeds 910000 to 910059 the p99 near a fault was 7.2 s on 0.3.4, 15.0 s with [
 | seed | with the postponement | cause |
 | --- | --- | --- |
 | 910006 | 21.6 s | the faults aimed at roles hit other hosts than on 0.3.4. One node of a port of two stutters and the other crashes, as in seed 50, and the survivor gives its peer up only after 18 s. After the removal the faults hit other hosts again, and the alert is timely |
-| 910002 | 15.0 s | a required step awaits a port whose only routed node has been killed. 0.3.4 waits as long (15.2 s), but takes no sample of that episode; why not was not traced |
+| 910002 | 15.0 s | a required step awaits a port whose only routed node has been killed. 0.3.4 and the build after the removal wait as long (15.2 and 15.4 s), but take no sample of that episode; why not was not traced |
+
+On the new seeds 920000 to 920099, 0.3.4 and the build after the removal are level. Their p99 is 5.9 and 5.8 s in a site, 3.7 and 3.2 s ashore, 6.5 and 6.0 s by satellite, and 6.5 and 6.0 s near a fault.
+One seed fails on the new build: [V152](V152-verdicts-skip-the-only-open-node.md).
