@@ -16,9 +16,10 @@ The logs do not name the counter. Replays, a split site and moving partitions we
 | --- | --- |
 | **a gateway sheds only a counter with 128 waiting records** | built. It does not help with older gateways, or with a real flood |
 | only a limit on the watches that need a default | not built. The busiest keys change first and would take it, and their facts are the cost |
-| **such a watch asks only the vessel, has a limit, and ends with the default** | built. 1,000 keys near a threshold, with a limit of 512: 770 watches before, 128 after, and no fact |
+| such a watch asks only the vessel, has a limit of its own, and ends with the default | built. 1,000 keys near a threshold, with a limit of 512: 770 watches before, 128 after, and no fact. But the candidates beyond the limit waited for the upload ([V146](../bugs/detection/V146-speculative-limit-drops-episodes.md)) |
+| **the same, deferred and suspended like any other watch** | built. Every candidate gets a watch, which still loads no fact from the shore |
 
-The next dense run, which also had other changes, started 8.7 watches an episode and received 58 million facts. It had no such jump.
+The next dense run, which still had that limit and also had other changes, started 8.7 watches an episode and received 58 million facts. It had no such jump.
 
 ## Sampled verdicts
 

@@ -3,7 +3,6 @@
 - State: fixed
 - Found by: the dense fleet with faults. The cause is inferred from its samples and profiles, and shown in the protocol's harness
 - Test: `crates/hmesh-proto/src/tests/previews.rs`: `a_stalled_uplink_leaves_no_record_of_a_quiet_counter_to_a_default`, `a_default_starts_few_watches_which_ask_only_its_vessel_and_end_with_it`
-- Cost: an owner follows defaults for at most 8,192 keys. Further episodes that need one are found when the vessel's evidence arrives
 
 Within 10 s the fleet's watches rose from 29,000 to 782,000, on all owners of one side of a cut. They streamed 160 million facts, and never ended.
 

@@ -281,6 +281,44 @@ fn count_watches(fleet: &mut Fleet) -> usize {
     owner.get_watches().count_watches()
 }
 
+/// Returns a default of one event for every key.
+fn build_default_update() -> PreviewUpdate {
+    let day = get_day(START_MS);
+    PreviewUpdate::Defaults(PreviewDefaults {
+        days: day..day + 1,
+        amounts: (0..3).map(|counter| (counter, 1.0)).collect(),
+    })
+}
+
+#[test]
+fn speculative_candidates_beyond_the_watch_limit_alert_before_the_upload() {
+    let (mut fleet, keys) = start_metered_vessel(1000);
+    fleet.add_filter(VESSEL_NODES[0], |_, payload| {
+        if let Payload::Message(Message::PreviewReply(_, _, PreviewReply::Update(_, update))) =
+            payload
+            && matches!(update, PreviewUpdate::Records(..))
+        {
+            *update = build_default_update();
+        }
+        true
+    });
+    let live_key = build_key(SMALL_RULE, "live");
+    let stored_keys = Vec::from_iter(keys.iter().step_by(50));
+    // Each key has a chunk of its own, so that the proofs of one upload no other's evidence.
+    for (index, key) in (0..).zip(stored_keys.iter().copied().chain([&live_key])) {
+        fleet.submit_events(VESSEL_NODES[0], key, 1..3);
+        let fillers = build_fillers(index * 128..(index + 1) * 128);
+        fleet.submit_contributions(VESSEL_NODES[0], fillers);
+        fleet.run_for(100);
+    }
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_events(PORT_NODE, &live_key, 0..1);
+    fleet.expect_alert(&live_key, TIMELY_MS);
+    for key in stored_keys {
+        fleet.expect_alert(key, REPAIR_MS);
+    }
+}
+
 #[test]
 fn a_default_starts_few_watches_which_ask_only_its_vessel_and_end_with_it() {
     let (mut fleet, _) = start_metered_vessel(1000);
@@ -292,14 +330,13 @@ fn a_default_starts_few_watches_which_ask_only_its_vessel_and_end_with_it() {
         });
         fleet.run_for(TIMELY_MS);
     };
-    let day = get_day(START_MS);
-    let defaults = PreviewDefaults {
-        days: day..day + 1,
-        amounts: (0..3).map(|counter| (counter, 1.0)).collect(),
-    };
-    send_update(&mut fleet, PreviewUpdate::Defaults(defaults));
-    // A quarter of the limit of 512.
-    assert_eq!(count_watches(&mut fleet), 128);
+    send_update(&mut fleet, build_default_update());
+    fleet.run_for(REPAIR_MS);
+    // Each candidate has had a watch, and suspensions have restored the owner's limit of 512.
+    let started_count = fleet.get_mesh(PORT_NODE).context.counters.watches;
+    assert!(started_count >= 1000, "{started_count} started watches");
+    let watch_count = count_watches(&mut fleet);
+    assert!((1..=512).contains(&watch_count), "{watch_count} watches");
     assert_eq!(
         fleet.get_mesh(PORT_NODE).context.counters.feed_facts,
         [0, 0]

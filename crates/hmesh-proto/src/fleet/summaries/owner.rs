@@ -561,15 +561,12 @@ impl SummaryOwner {
             rule: episode.key.rule,
             is_standby: rank > 0,
         };
-        let is_speculative = kind == WatchKind::Speculative;
-        if (evaluation != Evaluation::Deferred || is_speculative)
+        if evaluation != Evaluation::Deferred
             && !self
                 .watches
                 .has_room(&episode, queue, evaluation == Evaluation::Retried)
         {
-            if !is_speculative {
-                self.table.defer_episode(&episode);
-            }
+            self.table.defer_episode(&episode);
             return None;
         }
         // Most episodes of stored records are decided, which another site's list may be about to show.

@@ -156,11 +156,6 @@ impl Queues {
         weights.max().unwrap_or(0)
     }
 
-    pub fn get_speculative_weight(&self) -> usize {
-        let queues = (self.queues.iter()).filter(|(key, _)| key.kind == WatchKind::Speculative);
-        queues.flat_map(|(_, queue)| queue.weights).sum()
-    }
-
     pub fn get_started_weight(&self) -> usize {
         self.queues.values().map(|queue| queue.weights[1]).sum()
     }

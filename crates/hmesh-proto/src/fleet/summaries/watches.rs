@@ -41,8 +41,6 @@ const IDLE_TIMEOUT_MS: i64 = 3_600_000;
 const MIN_RUNNING_MS: i64 = 5000;
 /// A watch counts once more for each this many bytes of its key, of which an owner has several copies.
 const KEY_BYTES_PER_WEIGHT: usize = 512;
-/// The speculative watches get this fraction of the limit. Further such candidates wait for their vessel's upload.
-const SPECULATIVE_SHARE_DIVISOR: usize = 4;
 /// The longest time in [`Stage::Deciding`].
 const DECISION_TIMEOUT_MS: i64 = 500;
 const MIN_SHARED_WINDOWS: i64 = 4;
@@ -227,16 +225,8 @@ impl Watches {
     /// Whether `queue` takes another watch, or `episode` needs no further one. A deferred episode gets only
     /// the first half of a queue.
     pub fn has_room(&self, episode: &Episode, queue: QueueKey, is_deferred: bool) -> bool {
-        let has_room = match queue.kind {
-            WatchKind::Speculative => {
-                self.queues.get_speculative_weight() < self.max_weight / SPECULATIVE_SHARE_DIVISOR
-            }
-            _ => {
-                self.queues.get_scheduled_weight(queue)
-                    < self.max_weight >> usize::from(is_deferred)
-            }
-        };
-        has_room || self.watches.contains_key(&self.get_first_episode(episode))
+        self.queues.get_scheduled_weight(queue) < self.max_weight >> usize::from(is_deferred)
+            || self.watches.contains_key(&self.get_first_episode(episode))
     }
 
     /// Whether all queues are at most half full.
