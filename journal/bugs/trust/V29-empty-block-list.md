@@ -4,7 +4,7 @@
 - Found by: an independent test on real processes
 - Test: `crates/hmesh-proto/src/tests/responses.rs`: `shore_nodes_with_empty_disks_serve_no_list_until_they_reach_a_complete_peer`, `a_new_fleet_serves_its_list_once_every_shore_site_has_turned_out_empty`
 - Cost: a new fleet answers 503 until most nodes of every configured shore site run. One appended message, `BlocksAwaited`
-- Remaining: that of [V118](V118-wiped-first-port-serves-empty-list.md)
+- Remaining: V118
 
 Two wiped nodes that reached only each other answered 200 with an empty list, so firewalls dropped every block.
 

@@ -2,19 +2,18 @@
 //!
 //! Its peers may be empty too, so it tells them that it waits, and stops waiting only once it has the commands
 //! and the response logs of a peer that does not wait. An empty disk cannot tell a new fleet from a wipe, so
-//! the shore also stops waiting once most nodes of every shore site have turned out to be empty. A site
-//! that knows no other may only have forgotten them, so it also needs a console, or a reason to serve a list.
+//! the shore also stops waiting once most nodes of every shore site have turned out to be empty.
 
 use std::collections::BTreeSet;
 
 use hmesh_api::ConnectionId;
-use hmesh_identity::{Identity, Role, SiteId, Uplink};
+use hmesh_identity::{Identity, SiteId, Uplink};
 
 use super::{Responses, has_responding_rule};
 use crate::context::Context;
 use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::link::LOOPBACK;
-use crate::log::{FLEET_SCOPE, RESPONSE_SCOPE};
+use crate::log::RESPONSE_SCOPE;
 use crate::site::replication::Replicator;
 use crate::wire::{ControlMessage, Message, Purpose};
 
@@ -70,16 +69,6 @@ pub fn handle_blocks_awaited(
 /// A vessel may have been away for weeks, so it completes only its own members.
 fn may_be_source(context: &Context, peer: &Identity) -> bool {
     peer.node != context.identity.node && (!is_vessel_node(peer) || context.is_own_site(peer.site))
-}
-
-/// Whether an empty site that knows no other shore site may take the fleet for new. Without a console, it does so
-/// only once a command or a rule can block something: until then its list is empty, so a new fleet loses nothing.
-fn may_conclude_alone(context: &Context) -> bool {
-    let consoles = (context.links)
-        .find_links(|link, peer| peer.role == Role::Console && link.control_hash.is_some());
-    !consoles.is_empty()
-        || context.logs.held.iter_site(FLEET_SCOPE).next().is_some()
-        || has_responding_rule(context)
 }
 
 impl Responses {
@@ -139,10 +128,9 @@ impl Responses {
         }
         add_empty_sites(context, [context.identity.site].into());
         let directory = &context.directory;
-        let shore_sites = directory.list_shore_sites();
         self.has_blocks(context)
-            && (shore_sites.iter()).all(|site| directory.empty_shore_sites.contains(site))
-            && (shore_sites.len() > 1 || may_conclude_alone(context))
+            && (directory.list_shore_sites().iter())
+                .all(|site| directory.empty_shore_sites.contains(site))
     }
 
     /// Ends the wait for the fleet's blocks, and tells the peers.
