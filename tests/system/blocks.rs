@@ -175,3 +175,20 @@ fn an_extended_block_is_sent_again_after_its_former_end_and_a_covered_unblock_fa
     expect_success(unblock("198.51.100.5 198.51.100.0/24"));
     wait_for_list(&fleet, node, "", DETECTION_TIMEOUT);
 }
+
+#[test]
+fn an_error_for_a_bouncer_has_the_message_field_that_crowdsec_requires() {
+    let (fleet, node) = (Fleet::start(&[("port", 1, 3)]), "port-01-001");
+    fleet.run_action("kill console port-01-001 port-01-002 port-01-003");
+    fleet.run_action(&format!("wipe {node}"));
+    fleet.run_action(&format!("start {node}"));
+    let client = fleet.get_client(node);
+    for path in ["/v1/decisions/stream", "/v1/decisions?ip=192.0.2.1"] {
+        let send_request = || client.build_request(Method::GET, path).send();
+        assert!(wait_until(RECOVERY_TIMEOUT, || send_request().is_ok()));
+        let response = send_request().unwrap();
+        assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE, "{path}");
+        let body: Value = response.json().unwrap();
+        assert!(body["message"].is_string(), "{path}: {body}");
+    }
+}

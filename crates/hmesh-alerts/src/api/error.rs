@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 
 use crate::StoreError;
 
-/// A response with the body `{"error": message}`. With 429 and 503 it has `Retry-After`.
+/// A response with the body `{"error": message, "message": message}`. With 429 and 503 it has `Retry-After`.
 #[derive(Debug)]
 pub struct ApiError {
     status: StatusCode,
@@ -48,7 +48,8 @@ impl IntoResponse for ApiError {
             StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
             _ => None,
         };
-        let body = Json(serde_json::json!({"error": self.message}));
+        // CrowdSec's client panics on an error body without `message`.
+        let body = Json(serde_json::json!({"error": self.message, "message": self.message}));
         (self.status, headers, body).into_response()
     }
 }
