@@ -2,7 +2,8 @@
 //!
 //! A node with an empty disk knows only the members in its configuration. If it meets no other, it would take
 //! itself for the whole site, and its empty answers for complete. So a console sends its copy whenever the site
-//! reports another number of members. The node enrols those that it lacks, and returns its list.
+//! reports another number of members, or through a node that the copy lacks. A node that is in the copy enrols
+//! the members that it lacks. Every node returns its list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -32,11 +33,19 @@ fn format_state_name(site: SiteId) -> String {
 }
 
 /// On a node, enrols the unknown members of a console's copy, and answers with all other members.
+/// A copy without this node is ignored: the site may have been rebuilt, and its former nodes would be a majority.
 pub fn handle_console_list(
     context: &mut Context,
     connection: ConnectionId,
     mut members: MemberList,
 ) {
+    let includes_own_node = members.iter().any(|(certificate, _)| {
+        (context.logs.trust.verify_certificate(certificate))
+            .is_some_and(|identity| identity.node == context.identity.node)
+    });
+    if !includes_own_node {
+        members.clear();
+    }
     // The console's address of a known member may be outdated.
     let enrolled = BTreeSet::from_iter(context.membership.iter_enrolled());
     members.retain(|(certificate, _)| {
@@ -49,7 +58,7 @@ pub fn handle_console_list(
 }
 
 impl MemberLists {
-    /// Sends its copy to each shore site that reports another number of members.
+    /// Sends its copy to each shore site that reports another number of members, or through an unlisted node.
     pub fn reconcile_lists(&mut self, context: &mut Context) {
         for site in context.directory.list_shore_sites() {
             let Some((status, _, connection)) = &context.directory.sites[&site].site_status else {
@@ -58,13 +67,17 @@ impl MemberLists {
             let (connection, enrolled_count, alive_count) =
                 (*connection, status.members_enrolled, status.members_alive);
             // A mirror relays the report of a site that the console does not reach.
-            if (context.links.get_peer(connection)).is_none_or(|peer| peer.site != site) {
+            let Some(peer) = (context.links.get_peer(connection)).filter(|peer| peer.site == site)
+            else {
                 continue;
-            }
+            };
+            let peer_certificate = peer.certificate.clone();
             let members = (self.lists.entry(site))
                 .or_insert_with(|| context.load_state(&format_state_name(site)));
             let comparison = (connection, [enrolled_count, alive_count, members.len()]);
-            if enrolled_count != members.len()
+            let is_peer_listed =
+                (members.iter()).any(|(certificate, _)| *certificate == peer_certificate);
+            if (enrolled_count != members.len() || !is_peer_listed)
                 && self.comparisons.insert(site, comparison) != Some(comparison)
             {
                 (context.links).send(connection, Message::MemberList(members.clone()));

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use hmesh_identity::Role;
+
 use super::*;
 use crate::wire::SyncMessage;
 use crate::{EvidenceLookup, Lookup, LookupAnswer};
@@ -156,6 +158,37 @@ fn a_wiped_seed_that_meets_no_member_claims_no_complete_answer_once_a_console_ha
     assert_eq!(get_complete_count(&mut fleet, console, "port", &key), None);
     (1..4).for_each(|host| fleet.restart_host(host));
     expect_recovery(&mut fleet, 0, &key, 4);
+}
+
+#[test]
+fn a_site_rebuilt_with_new_nodes_enrols_no_former_node_and_replaces_the_copy_of_its_members() {
+    for node_count in [3, 4] {
+        let key = build_key(LARGE_RULE, "target");
+        let mut fleet = stop_port_and_wipe_seed(&key);
+        wipe_hosts(&mut fleet, 0..4);
+        for host in 0..4 {
+            let name = format!("new-{host}");
+            fleet.hosts[host].credentials =
+                issue_credentials(&AUTHORITY, &name, "port", Role::Node);
+        }
+        fleet.configure_hosts();
+        (fleet.hosts.iter_mut()).for_each(|host| host.config.peers.truncate(1));
+        let count_enrolled =
+            |fleet: &mut Fleet| fleet.get_mesh(0).context.membership.iter_enrolled().count();
+        (0..node_count).for_each(|host| fleet.restart_host(host));
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(count_enrolled(&mut fleet), node_count, "after the rebuild");
+        expect_recovery(&mut fleet, 0, &key, 0);
+
+        wipe_hosts(&mut fleet, 0..node_count);
+        fleet.restart_host(0);
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(
+            count_enrolled(&mut fleet),
+            node_count,
+            "after the second wipe"
+        );
+    }
 }
 
 /// V138, open. The node has the inputs of a new site of one node.
