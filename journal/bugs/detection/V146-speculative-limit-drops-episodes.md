@@ -10,4 +10,4 @@ A vessel's preview had a default that made 10,000 stored keys candidates. Then 2
 The watches that need a default had one quota of 8,192 for all rules, classes and ranks. The first keys kept it until the default ended, and further candidates were dropped.
 
 The quota is gone. A full queue of such watches defers its candidates, and suspensions bound the started ones, as for every other kind.
-A reserved share for live candidates would still have dropped the stored ones.
+The same 20 attacks then alerted in 2.3 s. A reserved share for live candidates would still have dropped the stored ones.

@@ -475,6 +475,45 @@ fn an_episode_of_one_host_is_decided_again_without_a_voided_source() {
     }
 }
 
+/// Voids a vessel's node that is a source of sampled verdicts, whose episodes hold without it. Each of `ports` has
+/// one node.
+fn check_voided_samples(ports: &[&str]) {
+    let sites = ports.iter().map(|port| (*port, 1)).chain([("vessel", 2)]);
+    let mut fleet = Fleet::start(&Vec::from_iter(sites));
+    let (voided, console) = (ports.len() + 1, fleet.console);
+    let keys = (0..2 * ports.len()).map(|index| build_key(LARGE_RULE, &format!("user-{index}")));
+    let keys = Vec::from_iter(keys);
+    fleet.stop_host(console);
+    for (host, event_ids) in [(voided, 0..160), (0, 160..400), (1, 400..720)] {
+        for key in &keys {
+            fleet.submit_events(host, key, event_ids.clone());
+        }
+        fleet.run_for(REPAIR_MS);
+    }
+    fleet.stop_host(voided);
+    let command = build_revocation(fleet.get_identity(voided), false);
+    fleet.submit_command(0, command).unwrap();
+    fleet.run_for(REPAIR_MS);
+    fleet.restart_host(console);
+    fleet.run_for(3 * REPAIR_MS);
+    let unverified_count = (keys.iter())
+        .filter(|key| !fleet.has_verified_alert(console, key))
+        .count();
+    assert_eq!(unverified_count, 0, "a voided sample stays unverified");
+}
+
+#[test]
+fn void_facts_confirm_no_sampled_verdict() {
+    check_voided_samples(&["port-a", "port-b", "port-c"]);
+}
+
+/// journal/bugs/detection/V151-voided-sample-stays-unverified.md
+#[test]
+#[should_panic(expected = "a voided sample stays unverified")]
+fn void_facts_confirm_no_sampled_verdict_at_an_owner_without_their_log() {
+    check_voided_samples(&["port-a", "port-b", "port-c", "port-d", "port-e", "port-f"]);
+}
+
 #[test]
 fn a_voided_owner_s_old_episodes_are_decided_again() {
     assert_old_episodes_are_decided_again(|identity| build_revocation(identity, false));

@@ -15,7 +15,7 @@ use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::summaries::continue_sample_score;
 use crate::link::SubscriptionKey;
-use crate::log::Position;
+use crate::log::{LogStore, Position};
 use crate::wire::Attestation;
 
 /// A sampled verdict whose check reads more facts is left to its candidate's next step.
@@ -63,6 +63,7 @@ impl SampleCheck {
     /// Returns `None` until a later call has read the rest of the evidence.
     fn continue_score(
         &mut self,
+        logs: &LogStore,
         engine: &mut Engine,
         body: &VerdictBody,
         since_ms: i64,
@@ -75,7 +76,7 @@ impl SampleCheck {
                 query.since_ms = since_ms;
                 (query, scope.2)
             });
-            let score = continue_sample_score(engine, query, *single_site)?;
+            let score = continue_sample_score(logs, engine, query, *single_site)?;
             (self.scores).insert((query.since_ms, query.at_ms, *single_site), score);
             self.running = None;
         }
@@ -112,7 +113,8 @@ pub(super) fn poll_decided(
             if let Some(engine) = find_checking_engine(context, replicas, ring, tier, body) {
                 // The times of the witness nearly always suffice, and a busy key has far more in its horizon.
                 for since_ms in [body.oldest_ms, i64::MIN] {
-                    let Some(score) = check.continue_score(engine, body, since_ms) else {
+                    let Some(score) = check.continue_score(&context.logs, engine, body, since_ms)
+                    else {
                         return Poll::Pending;
                     };
                     if score.confirms_score(body.score) {
@@ -196,7 +198,7 @@ impl Decider {
             let mut query = ScoreQuery::new(body.key.clone(), body.time_ms);
             (query.since_ms, query.max_reads_per_call) = (body.oldest_ms, MAX_IMMEDIATE_READS);
             let engine = find_checking_engine(context, replicas, ring, tier, body)?;
-            continue_sample_score(engine, &mut query, body.find_single_site())
+            continue_sample_score(&context.logs, engine, &mut query, body.find_single_site())
         };
         let is_proven = is_verdict_acceptable(context, verdict)
             && !context.logs.trust.is_revoked(&verdict.decider)

@@ -405,7 +405,7 @@ impl SummaryOwner {
         }
         match page {
             Some((id, end)) => {
-                _ = (self.watches).handle_check_page(&mut self.engine, (site, id), (end, clock_ms))
+                _ = (self.watches).handle_check_page(context, &mut self.engine, (site, id), end)
             }
             None => (facts.iter()).for_each(|fact| {
                 self.watches

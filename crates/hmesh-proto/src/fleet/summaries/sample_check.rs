@@ -9,17 +9,20 @@ use hmesh_correlate::{Engine, Score, ScoreQuery};
 use hmesh_identity::SiteId;
 use hmesh_verdict::VerdictBody;
 
+use crate::log::LogStore;
 use crate::wire::{KeySelector, SummaryRequest};
 
 /// Continues `query`, which checks a sampled verdict. If that names a `single_site`, only the facts of that site
-/// count, because its server's own verdict needs no attestation.
+/// count, because its server's own verdict needs no attestation. Facts that `logs` knows as revoked do not count.
 pub fn continue_sample_score(
+    logs: &LogStore,
     engine: &mut Engine,
     query: &mut ScoreQuery,
     single_site: Option<SiteId>,
 ) -> Option<Score> {
     engine.continue_score(query, &|source| {
         single_site.is_none_or(|site| site.0 == source.site)
+            && !logs.is_invalid_or_revoked((*source).into())
     })
 }
 
@@ -81,11 +84,11 @@ impl SampleCheck {
 
     /// Whether the facts in `engine` show the verdict's episode and score. Returns `None` if they take more
     /// than one slice to read.
-    pub fn confirm_score(&self, engine: &mut Engine) -> Option<bool> {
+    pub fn confirm_score(&self, logs: &LogStore, engine: &mut Engine) -> Option<bool> {
         let KeySelector { key, times_ms, .. } = &self.selector;
         let mut query = ScoreQuery::new(key.clone(), times_ms.end - 1);
         query.since_ms = times_ms.start;
-        let score = continue_sample_score(engine, &mut query, self.single_site)?;
+        let score = continue_sample_score(logs, engine, &mut query, self.single_site)?;
         Some(score.confirms_score(self.score))
     }
 }

@@ -529,10 +529,12 @@ impl Watches {
     /// Records a page of the sample check `id`. After the last, ends the episode if `engine` confirms the sample.
     pub fn handle_check_page(
         &mut self,
+        context: &Context,
         engine: &mut Engine,
         (site, id): (SiteId, u64),
-        (end, clock_ms): (PageEnd, i64),
+        end: PageEnd,
     ) -> Option<()> {
+        let clock_ms = context.clock_ms;
         let episode = self.sample_checks.get(&id)?.clone();
         let watch = get_watch_mut(&mut self.watches, &episode);
         let flow = watch.get_flow();
@@ -550,7 +552,7 @@ impl Watches {
         );
         match check
             .is_loaded()
-            .then(|| check.confirm_score(engine))
+            .then(|| check.confirm_score(&context.logs, engine))
             .flatten()
         {
             Some(true) => {
