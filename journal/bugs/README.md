@@ -5,14 +5,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 68 | 7 | 15 | 4 |
-| [Detection](#detection) | 100 | 13 | 18 | 16 |
+| [Detection](#detection) | 101 | 13 | 18 | 16 |
 | [Inputs](#inputs) | 137 | 14 | 9 | 0 |
 | [Network](#network) | 44 | 1 | 5 | 0 |
 | [Rules](#rules) | 53 | 3 | 1 | 0 |
 | [Storage](#storage) | 81 | 3 | 3 | 2 |
 | [Test tools](#test-tools) | 1 | 0 | 1 | 1 |
 | [Trust](#trust) | 48 | 4 | 8 | 2 |
-| all | 532 | 45 | 60 | 25 |
+| all | 533 | 45 | 60 | 25 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -270,6 +270,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V21](detection/V21-audits-pin-watches.md) | watches that await an audit fill the table | P | fixed |
 | [V22](detection/V22-nested-rule-starts-a-watch-for-each-window.md) | one address under a nested rule starts 10,000 watches | P | fixed |
 | [V89](detection/V89-small-server-denies-copies.md) | a server that has deleted old evidence answers that its site has no copies | W | fixed |
+| [V153](detection/V153-site-given-up-before-its-servers-are-dialled.md) | a delegate gives a silent shore site up before it has dialled the site's servers | W | fixed |
 | [V109](detection/V109-standbys-repeat-a-busy-decider.md) | standbys repeat the work of a decider that is only busy | P | fixed |
 
 ## Inputs

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::directory::{SUBSTITUTE_LEASE_MS, Substitutes, is_shore_node};
 use crate::link::LinkKind;
+use crate::placement::REPLICA_COUNT;
 use crate::routing::{choose_link, is_delegate, is_dial_out, rank_servers};
 
 /// A site is no longer live this long after a link to it failed, unless something is heard.
@@ -64,16 +65,29 @@ pub fn handle_substitute_request(context: &mut Context, connection: ConnectionId
     }
 }
 
+/// Whether this delegate dials the servers of the shore site `id`, and one of them has yet to leave a dial
+/// unanswered after `since_ms`. The dials are sequential, and begin only when the last link has failed.
+pub fn has_untried_server(context: &Context, id: SiteId, since_ms: i64) -> bool {
+    is_delegate(context)
+        && is_in_fast_search(context, id)
+        && (rank_servers(context, id, context.identity.node.0).into_iter())
+            .take(REPLICA_COUNT)
+            .filter_map(|(_, address)| address)
+            .any(|address| !context.links.is_dial_unanswered(address, since_ms))
+}
+
+/// Whether the site `id` has been suspected for less than [`FAST_SEARCH_MS`], or not at all.
+fn is_in_fast_search(context: &Context, id: SiteId) -> bool {
+    (context.directory.sites.get(&id))
+        .and_then(|site| site.suspected_since_ms)
+        .is_none_or(|since_ms| context.clock_ms - since_ms < FAST_SEARCH_MS)
+}
+
 /// Returns whether the site is live.
 fn contact_site(context: &mut Context, id: SiteId, is_needed: bool) -> bool {
     // A site that has been silent for long is left to the search, which is cheaper.
-    let suspected_since_ms = context
-        .directory
-        .sites
-        .get(&id)
-        .and_then(|site| site.suspected_since_ms);
     let is_linked = is_needed
-        && suspected_since_ms.is_none_or(|since_ms| context.clock_ms - since_ms < FAST_SEARCH_MS)
+        && is_in_fast_search(context, id)
         && choose_link(context, rank_servers(context, id, context.identity.node.0)).is_some();
     let view = &context.membership.view;
     let Some(site) = context.directory.sites.get_mut(&id) else {

@@ -4,7 +4,7 @@ pub mod congestion;
 pub mod decider_progress;
 pub mod directory;
 mod exchange;
-mod liveness;
+pub mod liveness;
 pub mod member_lists;
 mod mirror;
 mod mirror_pushes;

@@ -99,6 +99,13 @@ impl Links {
         link.is_some_and(|link| self.clock_ms - link.opened_ms < RECENT_DIAL_MS + self.slack_ms)
     }
 
+    /// Whether a dial to `address` has failed after `since_ms`, or is unanswered and no longer recent.
+    pub fn is_dial_unanswered(&self, address: SocketAddr, since_ms: i64) -> bool {
+        self.find_dialled(address).is_none()
+            && (self.has_dialled(address) && !self.is_dial_recent(address)
+                || (self.dial_failures.get(&address)).is_some_and(|dial| dial.last_ms > since_ms))
+    }
+
     /// Whether `address` failed recently and has not answered since.
     pub fn is_backed_off(&self, address: SocketAddr) -> bool {
         self.backoff_until_ms

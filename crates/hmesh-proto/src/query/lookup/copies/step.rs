@@ -10,6 +10,7 @@ use hmesh_identity::SiteId;
 
 use super::route::Destination;
 use crate::context::{Context, get_received_site_status};
+use crate::fleet::liveness::has_untried_server;
 use crate::link::{LOOPBACK, Link, LinkKind};
 use crate::timing::SATELLITE_ROUND_TRIP_MS;
 use crate::wire::Message;
@@ -218,13 +219,16 @@ pub fn is_requester_cut_off(context: &Context, connection: ConnectionId, started
 
 /// Whether `site` is ashore and has been silent for [`REDIAL_MS`]. Its links are dialled again all the time, so
 /// a step need not probe it. In a storm, each step would hold one of a rule's few candidates meanwhile.
+/// Silence alone does not show that a delegate has dialled: a standby link fails long after its last message.
 pub fn have_dials_failed(context: &Context, site: SiteId) -> bool {
     let heard_ms = context.lag.heard_ms.get(&site).copied();
     let reported_ms = get_received_site_status(context, site).map(|(_, time_ms)| time_ms);
     let last_ms = heard_ms
         .max(reported_ms)
         .max(Some(context.lag.reconnected_ms));
-    !context.directory.is_vessel(site) && last_ms <= Some(context.clock_ms - REDIAL_MS)
+    !context.directory.is_vessel(site)
+        && last_ms <= Some(context.clock_ms - REDIAL_MS)
+        && (context.is_own_site(site) || !has_untried_server(context, site, heard_ms.unwrap_or(0)))
 }
 
 fn get_transit_ms(kind: LinkKind) -> i64 {
