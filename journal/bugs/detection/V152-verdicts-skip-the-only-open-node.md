@@ -1,12 +1,12 @@
 # V152: an alert never reaches the console through a site's only open node
-- Class: P
+- Class: L
 - State: open
 - Found by: the simulator
-- Test: none yet. On aa58b0b7, `cargo run -p hmesh-sim --example simulate -- --seed 920014` breaks P5. The seed passes on 0.3.4, with other timing
-- Remaining: the cause is not confirmed, and whether 0.3.4 has it is not known
+- Test: none yet. On aa58b0b7, `cargo run -p hmesh-sim --example simulate -- --seed 920014` breaks P5. The seed passes on 0.3.4, with other timing, but 0.3.4 has the same `verdict_relay.rs` and `site/retention/`
+- Remaining: all of it. By the code, a restart of the server delivers the verdict, because the deleted positions of verdicts are not stored
 
-Host 6 decides an episode at 31.3 s, and seven of the port's eight nodes report it. Host 0, through which the console gets the port's verdicts, reports none of the first three verdicts of that log, but
-all later ones. The console's reporter never outputs the alert, so its store is not at fault.
+A server without the history relays the verdicts that it lacks from the archives, and does not store them. `handle_page` records them as deleted, so its subscriptions count them as covered,
+and its later copy of the history omits them. With that copy complete, `reconcile_floor` stops calling `relay_verdicts`. No later subscription gets those verdicts from this server.
 
-Host 0 has the extent `Unarchived` from 25.3 s, and `WholeSite` from 40.4 s. Its subscription at host 6 lacks those three positions at 33.1 s, and claims them at 41.8 s.
-So it may count verdicts that it has left to the archives as covered, and not fetch them when it holds the whole site again.
+In the seed's trace, host 6 decides an episode at 31.3 s. Host 0, with the extent `Unarchived`, relays the first three verdicts of that log at 34.7 s, and claims them in its subscription at 41.8 s.
+Its link to the console fails at 45.0 s. It has the history at 61.2 s. The console subscribes again at 67.3 s without the three, and host 0 requests no page.
