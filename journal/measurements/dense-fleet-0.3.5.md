@@ -50,3 +50,8 @@ The overload fixes of 0.3.4 removed the collapse without faults. With them, the 
 | checking proofs; deciding | 6; 6 | 3; 3 |
 
 The two columns were classified separately, so their rows are not exactly comparable. In both, 97% of the node's time is on one thread.
+
+## The question for the whole fleet
+
+The smaller fleet met the goal of 2 s with faults. It has a tenth of the leaves, 45 delegates instead of 250, and none of the lines that match nothing. Does the whole fleet, on the
+smallest layout that gives each holder a core (120 machines, 562 cores), still list every episode within the goal?
