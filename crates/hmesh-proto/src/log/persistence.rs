@@ -185,7 +185,10 @@ impl LogStore {
         }
         // A verdict can outlast its evidence, so the age of the oldest evidence does not bound its age.
         let is_early = |log: &LogId| match log.stream.is_verdict() {
-            true => newest_verdict_ms.min(oldest_ms) >= Some(expiry_ms),
+            true => {
+                oldest_ms >= Some(expiry_ms)
+                    && newest_verdict_ms >= Some(expiry_ms.min(undelivered_ms))
+            }
             false => oldest_ms >= Some(expiry_ms),
         };
         self.history.deleted_early = expired.iter().filter(|(log, _)| is_early(log)).collect();

@@ -53,6 +53,8 @@ pub struct Report {
     pub episode_count: usize,
     /// The number of findings that it lists.
     pub finding_count: usize,
+    /// The number of scores that claimed to be complete.
+    pub complete_score_count: usize,
     /// The number of alerts of rules with `evidence-of` that it lists.
     pub follower_count: usize,
     /// The number of automatic blocks that it has in force, and of annotations in its response logs.
@@ -293,6 +295,11 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
                 [responses.blocks.len(), responses.annotation_indexes.len()]
             }),
         finding_count: history.console_findings.len(),
+        complete_score_count: history
+            .scores
+            .iter()
+            .filter(|reply| reply.is_complete)
+            .count(),
         episode_count: run.console_episodes.len(),
         latencies: run.latencies,
         counters: history.final_counters.clone(),

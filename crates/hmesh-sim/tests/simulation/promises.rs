@@ -1,5 +1,7 @@
 //! The quick, fixed subset of the simulations. The `simulate` example runs the rest.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
@@ -449,6 +451,7 @@ fn a_node_that_resumes_in_a_minority_does_not_count_what_it_received_before_its_
 
 #[test]
 fn a_score_that_claims_to_be_complete_is_exact_under_random_faults() {
+    let complete_count = AtomicUsize::new(0);
     let list_violations = |seed| {
         let mut scenario = generate_random(seed, &list_default_features());
         scenario.checks_complete_scores = true;
@@ -466,11 +469,15 @@ fn a_score_that_claims_to_be_complete_is_exact_under_random_faults() {
             }
         }
         scenario.actions.extend(queries);
-        let mut violations = run_scenario(&scenario).violations;
-        violations.retain(|violation| violation.promise == "P4");
-        violations
+        let mut report = run_scenario(&scenario);
+        complete_count.fetch_add(report.complete_score_count, Ordering::Relaxed);
+        (report.violations).retain(|violation| violation.promise == "P4");
+        report.violations
     };
     let violations: Vec<_> = (0..60).into_par_iter().flat_map(list_violations).collect();
+    let complete_count = complete_count.into_inner();
+    println!("complete_count={complete_count}");
+    assert!(complete_count >= 60 * 10);
     assert!(
         violations.is_empty(),
         "complete scores lack events: {violations:?}"

@@ -80,6 +80,13 @@ fn a_restart_raises_no_episode_that_was_given_up_as_expired() {
     assert_eq!(run_scenario(&scenario).violations, []);
 }
 
+/// V125.
+#[test]
+fn an_episode_of_a_full_vessel_and_a_metered_one_raises_an_alert() {
+    let violations = run_scenario(&generate_random(30_120, Feature::list_all())).violations;
+    assert_eq!(violations, []);
+}
+
 /// An owner with a retention period of 60 s has evidence of a window that ended over 2 minutes earlier.
 #[test]
 fn an_owner_with_a_short_retention_period_breaks_no_promise() {

@@ -4,6 +4,7 @@
 use hmesh_sim::{
     Action, Event, EventHost, Fault, Report, RuleKind, Scenario, Topology, run_scenario,
 };
+use rayon::prelude::*;
 
 /// Each site owns every partition, so no role can move.
 const SITE_COUNT: usize = 3;
@@ -55,8 +56,8 @@ fn assert_bounded_work(mut report: Report) {
     assert!(verdict_ratio <= OWNER_COUNT);
 }
 
-fn run_storm_on_thin_links() -> Report {
-    let mut scenario = build_storm(1);
+fn run_storm_on_thin_links(seed: u64) -> Report {
+    let mut scenario = build_storm(seed);
     scenario.coalesces_messages = true;
     for site in 0..SITE_COUNT {
         let fault = Fault::ThinLink { site, kbit_s: 512 };
@@ -67,19 +68,26 @@ fn run_storm_on_thin_links() -> Report {
 
 #[test]
 fn a_storm_on_thin_links_repeats_no_work() {
-    assert_bounded_work(run_storm_on_thin_links());
+    assert_bounded_work(run_storm_on_thin_links(1));
 }
 
 /// V17, open.
 #[test]
 #[should_panic(expected = "links fail under overload")]
 fn a_storm_on_thin_links_closes_no_link() {
-    let report = run_storm_on_thin_links();
-    let failure_count = report.counters["link_failures"];
-    let drain_ms = report.last_episode_ms - STORM_MS;
+    let reports = (1..=6).into_par_iter().map(run_storm_on_thin_links);
+    let results: Vec<_> = reports
+        .map(|report| {
+            (
+                report.counters["link_failures"],
+                report.last_episode_ms - STORM_MS,
+            )
+        })
+        .collect();
     assert!(
-        failure_count == 0 && drain_ms < OVERLOAD_MS,
-        "links fail under overload: failure_count={failure_count} drain_ms={drain_ms}"
+        (results.iter())
+            .all(|&(failure_count, drain_ms)| failure_count == 0 && drain_ms < OVERLOAD_MS),
+        "links fail under overload: (failure_count, drain_ms) of each seed: {results:?}"
     );
 }
 
