@@ -30,6 +30,11 @@
 |  | [summaries](design/summaries.md) | the counters from which the ring decides |
 |  | [ring-switch](design/ring-switch.md) | the switch of the ring to summaries, and the removal of settlement |
 |  | [summary-limits](design/summary-limits.md) | bounds on the memory of summaries and watches |
+|  | [summary-costs](design/summary-costs.md) | the CPU time of live summaries |
+|  | [cost-of-watches](design/cost-of-watches.md) | what a cut and a heal make the ring fetch |
+|  | [second-verdicts](design/second-verdicts.md) | why an episode gets a second verdict |
+|  | [cost-of-proofs](design/cost-of-proofs.md) | the bytes and CPU time of proofs and verdicts |
+|  | [entry-to-index](design/entry-to-index.md) | deriving and indexing a received entry |
 |  | [sides-without-holders](design/sides-without-holders.md) | leaves detect from their old evidence, without a copy of it |
 |  | [aged-fleet](design/aged-fleet.md) | a new owner of a long history |
 |  | [alert-storms](design/alert-storms.md) | a storm of one rule delays no other |
@@ -58,6 +63,8 @@
 |  | [ingest-profile](measurements/ingest-profile.md) | where a node's ingest time goes |
 |  | [collector-cost](design/collector-cost.md) | a collector against syslog-ng, rsyslog and rsigma |
 |  | [node-runtime](design/node-runtime.md) | the node's threads |
+|  | [allocator](design/allocator.md) | two allocators, selected by the size of the heap |
+|  | [replays-after-a-heal](design/replays-after-a-heal.md) | recognising the events that shippers send again |
 |  | [assumptions-inputs-rules](design/assumptions-inputs-rules.md) | inputs and rules against their specifications |
 | Console | [console-state](design/console-state.md) | cursors, ids, tombstones and deliveries |
 |  | [limits-of-automatic-blocks](design/limits-of-automatic-blocks.md) | a limit counts only the blocks in force |
@@ -71,6 +78,7 @@
 |  | [entity-scan](design/entity-scan.md) | lookups without an index |
 |  | [entity-lookups](design/entity-lookups.md) | asking the fleet about an entity |
 |  | [alert-store](design/alert-store.md) | the alert store and its search |
+|  | [console-throughput](design/console-throughput.md) | the console under the dense fleet's alerts |
 | Replication | [tree](design/tree.md) | the tree that carries a site's logs |
 |  | [completeness](design/completeness.md) | when an answer may claim to be complete |
 |  | [substitute-servers](design/substitute-servers.md) | servers that only some peers reach |
@@ -91,6 +99,8 @@
 |  | [renewal](design/renewal.md) | renewing certificates through the mesh |
 |  | [reload](design/reload.md) | changing inputs and outputs without a restart |
 |  | [transport](design/transport.md) | the cost of QUIC on an idle node |
+|  | [transport-thread](design/transport-thread.md) | a thread for a busy transport |
+|  | [mirror-history](design/mirror-history.md) | postponing a new mirror's history, tried and removed |
 |  | [protocol-structure](design/protocol-structure.md) | the protocol's parts |
 | Uplinks | [uplink](design/uplink.md) | the uplink's bytes on real processes |
 |  | [urgency](design/urgency.md) | an alert crosses the satellite once |
@@ -124,6 +134,7 @@
 |  | [production-at-scale](measurements/production-at-scale.md) | the production load at scale |
 |  | [where-the-time-goes](measurements/where-the-time-goes.md) | an alert's latency in the whole fleet |
 |  | [dense-and-wide-fleets](measurements/dense-and-wide-fleets.md) | 6,000 nodes at 10% matching, and 976 sites |
+|  | [dense-fleet-0.3.5](measurements/dense-fleet-0.3.5.md) | the dense fleet on 0.3.3, 0.3.4 and 0.3.5 |
 |  | [central-correlator](measurements/central-correlator.md) | against a central correlator on a satellite link |
 |  | [baseline](measurements/baseline.md) | the first figures |
 |  | [release-0.1-figures](measurements/release-0.1-figures.md) | the figures of release 0.1 |

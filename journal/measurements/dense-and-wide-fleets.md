@@ -12,7 +12,7 @@ The smallest layout that gives each holder a core has 50 nodes on each of 120 ma
 
 ## The dense fleet's answer
 
-No. The [manual](../../docs/performance.md#the-dense-fleet) has the command and the totals. The build was c2582d00 with the first version of 4a095964. The machines were held for 11 minutes, which is 106 core-hours.
+No. [Another entry](earlier-fleet-figures.md#the-dense-fleet-on-033) has the command and the totals. The build was c2582d00 with the first version of 4a095964. The machines were held for 11 minutes, which is 106 core-hours.
 
 | | 0.3.0, 720 cores, 150 s | this run, 562 cores, 220 s |
 | --- | --- | --- |

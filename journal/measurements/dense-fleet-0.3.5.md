@@ -51,6 +51,56 @@ The overload fixes of 0.3.4 removed the collapse without faults. With them, the 
 
 The two columns were classified separately, so their rows are not exactly comparable. In both, 97% of the node's time is on one thread.
 
+## After each group of changes
+
+The first build, 9d5a2dda, has the allocator, the faster derivation and inserts, the transport thread, the cached totals, the first fix of previews' defaults, and the attestations. The second, 9a01ecf9, adds
+the checks of samples, the quicker choice of holders after a heal, the dictionaries, the console's changes and the longer repeat filter. It also postponed [a new mirror's history](../design/mirror-history.md), and limited
+speculative watches (V146); both were removed later. Each run has a new seed, so the cut takes other sites.
+
+| | first, no fault | first, faults | second, faults | limit |
+| --- | --- | --- | --- | --- |
+| episodes; missed, false, duplicate | 42,001; 0 | 58,586; 0 | 58,575; 0 | |
+| detection p50, p90, p99, s (samples) | 0.21, 0.50, 1.02 (42,001) | 0.48, 1.6, 3.8 (11,541) | 0.45, 0.60, 1.31 (10,644) | 0.04; 0.37 at sea |
+| planted: in a site; across sites; across a satellite, p99 | 0.34; 0.62; 1.5 | 6.7; 17; 8.7 | 2.2; 3.2; 13 | |
+| in the minute after the heal, p90 and the slowest (about 100 samples) | | 8.5, 30 | 3.1, 14 | |
+| acknowledgement p50, p99, ms | 5, 96 | 5, 1,971 | 5, 110 | 0.4 |
+| last acknowledgement after the load: half of the machines, 90%, the last, s | | 1.3, 20, 31 | 0.1, 2.0, 7.0 | 0 |
+| late alerts after the heal, likewise | | 47, 52, 54 | 29, 44, 46 | |
+| verdicts; watches, for each episode | 1.7; 3.1 | 3.0; 8.7 | 2.2; 5.1 | 1; 1 |
+| watched facts; summary records, millions | 7; 27 | 58; 80 | 19; 62 | |
+| bytes to other sites for each observation, during the load | 215 | 312 | 200 | 50 |
+| protocol thread of the busiest; the tenth busiest node, % | 50; 31 | 48 to 96; 38 to 54 | 40 to 80; 27 to 32 | 3.4 |
+| console, % of a core | 90 | 75 | 66 | |
+| % of core time during the cut: computing, kernel, disk, withheld, idle | | 27, 13, 5, 9, 45 | 23, 12, 5, 5, 56 | |
+| the same after the heal | | 49, 16, 3, 7, 25 | 47, 18, 4, 6, 26 | |
+
+The last machines are last because they have more work: after the heal three of them were 83 to 94% busy. Their nodes then index the other side's backlog, take the replay, and prove 9,000 late episodes.
+
+### What stands in the way
+
+| goal | the measurement | what it would take |
+| --- | --- | --- |
+| a protocol thread at 25% | The profile of the second build is flat. Of a busy port node's samples: new entries 19%, backlog 10%, proofs 6%, link flushes 6%, decisions 6%, pages 4%, summaries at the owner 3%, and the transport thread 21% | a thread for each mirrored site, or spreading mirrors by load: the busiest open node has 1.6 times the median's work |
+| late alerts within 30 s | 27 nodes are above 70% of a core 20 s after the heal. Proofs are then 13% of their samples, and the backlog 11% | fewer or cheaper proofs for each late episode, and indexing off the protocol thread |
+| the console at 30% | SQLite 37% of its samples, checks of verdicts 13%, the transport 17% | see [its entry](../design/console-throughput.md) |
+| 1.3 verdicts | [a site crosses after the ring](../design/second-verdicts.md), and P2 requires its own verdict | a change of that promise |
+| 120 B | [a witness of 17 kB is checked twice](../design/cost-of-proofs.md), and there are still 1.1 summary records for each observation | smaller proofs, which are a new stored format |
+| 1 s by satellite | at sea the stage "stored" has a p50 of 0.47 s and a p99 of 1.25 s | the difference is about one round trip, which suggests lost packets. Not traced |
+
+## Twice the rate, and history
+
+Both runs used the second build, without faults, for 120 s. The history was `--aged-millions 20 --continuing-keys 10000`, with the machines' clocks set so that the weekly windows ended after 60 s.
+That is two minutes' worth of the dense load, spread over 20 days. It is not the 290 billion events of three weeks at the full rate.
+
+| | 322,000 matches a second | history, before the boundary | after it |
+| --- | --- | --- | --- |
+| episodes; missed, false, duplicate | 62,491; 0 | 130,691 with those of the history; 0 | |
+| detection p50, p99, s | 0.29, 1.54 | 0.21 to 0.27, 0.6 to 1.4 for each 12 s | up to 33, 64 |
+| acknowledgement p99, s | 0.067 | 2.8 for the whole run | |
+| busiest protocol thread; console, % | 82; 88 | 50; 82 | 98; 158 |
+
+Nothing broke at twice the rate. The boundary is [V160](../bugs/detection/V160-window-boundary-delays-alerts.md). The median open node was not the limit in the first run: one port's node was, at 100% with its transport.
+
 ## The question for the whole fleet
 
 The smaller fleet met the goal of 2 s with faults. It has a tenth of the leaves, 45 delegates instead of 250, and none of the lines that match nothing. Does the whole fleet, on the

@@ -1,6 +1,6 @@
-# Whole fleets: figures of releases 0.1 to 0.3.2
+# Whole fleets: figures of releases 0.1 to 0.3.3
 
-These sections stood in the manual until 0.3.2. The [performance page](../../docs/performance.md) describes the loads and the links.
+These sections stood in the manual until 0.3.4. The [performance page](../../docs/performance.md) describes the loads and the links.
 
 ## The whole fleet
 
@@ -85,3 +85,79 @@ The figures of this section are from builds up to commit ed030bc, which precedes
 
 The last row is twice the capacity that was measured just before, and repeats 2 million distinct events. Resident memory
 peaked at 147 MiB, and a peer saw the node alive throughout.
+
+## The dense fleet on 0.3.3
+
+5,999 nodes in 55 sites ran on 120 virtual machines with 562 cores in all and a 1,500-byte MTU, laid out as in
+[Several machines](../../docs/local-cluster.md#several-machines). Each port had three open nodes, and the plants only dialled out. The machines shared their hosts and tunnelled their traffic, so speeds
+vary between runs. The disks started empty. The build was a development build of 0.3.3 without LTO, and without its last fixes of previews and failovers.
+
+The load was `hmesh load run all --workload production --match-percent 10 --vessel-match-percent 3 --attack-rate 10 --duration-s 220 --cut-s 180 --seed 47`: a scanner on every node, a cut
+of a third of the nodes with a replay after the heal, churn of 5% a minute, and a crash of the console.
+
+**The fleet accepts this load, but does not decide its alerts in time** ([N241](../bugs/detection/N241-open-nodes-saturate-in-the-dense-fleet.md)).
+
+| | result |
+| --- | --- |
+| events/s acknowledged; matching | 2.02 million; 48 million in all |
+| episodes; not listed 180 s after the load, false, duplicate | 62,063; **27,686**, 0, 0 |
+| listed alerts: p50, p99, s (samples) | 0.67, **43** (6,852) |
+| planted in a shore site | 0.35, **110** (233) |
+| across shore sites | 2.5, **175** (149) |
+| in a vessel | 1.2, **76** (260) |
+| across a satellite | 4.4, **215** (156) |
+| acknowledgement p50, p99, ms | 4, **743** |
+| median leaf: % of a core, MB of heap | 1.4, 10 |
+| median open node: % of a core, Mbit/s sent | **68**, 25 |
+
+The latencies omit the alerts that were not listed, so the true ones are higher. The fleet was still working when the run ended, with most open nodes at a full core.
+In a new fleet every busy address crosses `noisy_address` once, so this load has 280 episodes a second. The whole fleet has not been run at 1% matching since [release 0.3.0](earlier-fleet-figures.md#the-whole-fleet).
+
+## Leaves against 0.2.3
+
+Release 0.2.3 and development builds of 0.3 with [leaves](../../docs/architecture.md#holders-and-leaves) ran alternately, three times each, on an idle machine of 32 cores. Both lacked LTO.
+No run had a missed, false or duplicate alert. The median node of 0.3 is a leaf. The journal has [each run](where-the-time-goes.md#after-leaves),
+and [those of 0.3.1](where-the-time-goes.md#031-against-023).
+
+### A heal of 1,000 nodes
+
+`hmesh bench heal --topology 1000 --duration-s 45 --seed 29`, with the reference load, and `--executable` for the old release:
+
+| | 0.2.3 | 0.3.2 |
+| --- | --- | --- |
+| slowest detection, ms | 470–704 | 488–538 |
+| detection p50 ashore, ms | 92 | **114** |
+| acknowledgement p99, ms | 28–30 | 9–10 |
+| median node: % of a core; MB of heap; kbit/s sent | 1.09–1.16; 10.5; 51–54 | 0.61–0.64; 4.0; 13–14 |
+| busiest node, % of a core | 12.6–14.6 | **16.6–18.4** |
+| after the heal: membership whole, s | 1.7–2.9 | 0.8–1.2 |
+| last late alert, s | 3.2–18.5 | 1.0–6.5 |
+
+### A port at 10% matching
+
+`hmesh bench steady --workload production --topology FILE --match-percent 10 --duration-s 20 --attack-rate 10 --seed 31`, with one port of 250 nodes and three plants of 5.
+Release 0.2.3 saturated the host, so its column measures that.
+
+| | 0.2.3 | 0.3.2 |
+| --- | --- | --- |
+| detection p99, s | 18.0–24.3 | 0.39–0.53 |
+| acknowledgement p99, ms | 12,000–22,000 | 15–23 |
+| median node, % of a core | 7.7–8.7 | 1.60–1.65 |
+| bytes to other sites for each observation; the goal is 60 | 89–151 | **199–262** |
+
+### 200 nodes with faults
+
+`hmesh bench all --workload production --topology 200 --match-percent 10 --vessel-match-percent 3 --duration-s 50 --attack-rate 10 --seed 23`, with about 210 samples in each run.
+This is a development build of 0.3.3, whose uplink was fixed with the help of this command's traces.
+
+| | 0.2.3 | 0.3.3 |
+| --- | --- | --- |
+| detection p50, ms | 121–125 | **138–150** |
+| detection p99; slowest, s | 6.0–7.3; 6.9–15.5 | **4.1–4.5**; 8.1–8.6 |
+| acknowledgement p99, ms | 21–23 | 8–42 |
+| median node, % of a core | 3.96–4.06 | 1.08–1.36 |
+| busiest node, % of a core | 27–30 | 19–23 |
+| bytes to other sites for each observation | 369–408 | **293–306** |
+| last late alert, s | 5.3–7.0 | 4.5–6.1 |
+
+An earlier series gave 3.3 to 6.5 s for the p99 of 0.2.3, so the two releases are not far apart.

@@ -4,8 +4,8 @@
 - Found by: an independent test of the system's limits, by a model
 - Test: `crates/hmesh-sim/tests/simulation/storm_work.rs`: `a_storm_on_thin_links_repeats_no_work`, `a_storm_on_saturated_processors_repeats_no_work`; `crates/hmesh-proto/src/tests/proof_requests.rs`
 - Cost: a new message, `ProofProgress`. A compromised feed server that sends it prolongs an audit of its forged copies from about 10 s to 30 s. A saturated node closes a dead peer's link up to 10 s later
-- Remaining: thin links still time out in the storm of `storm_work.rs` (7 in the last count). Each failure repeats a feed's watches and open requests, and its 1,200 episodes need all 120 s for which the links are thin. That bound passed at 117 s in an earlier build, and is now part of the expected failure. On saturated processors, one link still fails in one of five seeds
-- Expected failure: `crates/hmesh-sim/tests/simulation/storm_work.rs`: `a_storm_on_thin_links_closes_no_link`
+- Remaining: links of 128 kbit/s still time out in the storm of `storm_work.rs` (275 failures in six seeds), and each failure repeats a feed's watches and open requests. At 512 kbit/s none does in six seeds, probably because 0.3.5 sends fewer and smaller proofs. On saturated processors, one link failed in one of five seeds on 0.3.4
+- Expected failure: `crates/hmesh-sim/tests/simulation/storm_work.rs`: `a_storm_on_links_of_128_kbit_s_closes_no_link`
 
 Six ports with links of 4 Mbit/s got 2,550 cross-site episodes at once, and listed as few as 77 in 90 s, while they sent 190 MB.
 

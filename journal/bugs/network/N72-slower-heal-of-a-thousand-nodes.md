@@ -5,7 +5,7 @@
 - Test: `a_cut_and_its_heal_need_no_key_for_each_pair` in hmesh-proto. The benchmark needs 1,000 nodes on an otherwise idle machine, which CI does not have
 - Cost: 17 bytes in each record of a roster
 
-[The manual](../../../docs/performance.md#against-023) has the runs. After the heal, membership took 8 to 9 s to become whole, against 2 to 3 s. The median node sent twice as much and used 40% more CPU time, which saturated the host.
+[The journal](../../measurements/earlier-fleet-figures.md#leaves-against-023) has the runs. After the heal, membership took 8 to 9 s to become whole, against 2 to 3 s. The median node sent twice as much and used 40% more CPU time, which saturated the host.
 The hypervisor also withheld more time from 0.3.1's runs (90 to 407 s, against 10 to 139), but its least affected run was slower than 0.2.3's most affected one. 0.3.0 was not run.
 
 Without faults, in a port of 200, the median node sent half as much as on 0.2.3, and used 1.20% of a core against 1.03% (one run of each at the same time; only 0.2.3 had LTO). Its profile had no new large entry.

@@ -56,11 +56,11 @@ fn assert_bounded_work(mut report: Report) {
     assert!(verdict_ratio <= OWNER_COUNT);
 }
 
-fn run_storm_on_thin_links(seed: u64) -> Report {
+fn run_storm_on_thin_links(seed: u64, kbit_s: i64) -> Report {
     let mut scenario = build_storm(seed);
     scenario.coalesces_messages = true;
     for site in 0..SITE_COUNT {
-        let fault = Fault::ThinLink { site, kbit_s: 512 };
+        let fault = Fault::ThinLink { site, kbit_s };
         scenario.add_fault(STORM_MS, OVERLOAD_MS, fault);
     }
     run_scenario(&scenario)
@@ -68,14 +68,25 @@ fn run_storm_on_thin_links(seed: u64) -> Report {
 
 #[test]
 fn a_storm_on_thin_links_repeats_no_work() {
-    assert_bounded_work(run_storm_on_thin_links(1));
+    assert_bounded_work(run_storm_on_thin_links(1, 512));
 }
 
 /// V17, open.
 #[test]
 #[should_panic(expected = "links fail under overload")]
+fn a_storm_on_links_of_128_kbit_s_closes_no_link() {
+    let failure_count: u64 = (1..=6)
+        .into_par_iter()
+        .map(|seed| run_storm_on_thin_links(seed, 128).counters["link_failures"])
+        .sum();
+    assert_eq!(failure_count, 0, "links fail under overload");
+}
+
+#[test]
 fn a_storm_on_thin_links_closes_no_link() {
-    let reports = (1..=6).into_par_iter().map(run_storm_on_thin_links);
+    let reports = (1..=6)
+        .into_par_iter()
+        .map(|seed| run_storm_on_thin_links(seed, 512));
     let results: Vec<_> = reports
         .map(|report| {
             (
