@@ -4,15 +4,15 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | area | fixed | limit | partly fixed | open |
 | --- | --- | --- | --- | --- |
-| [Console](#console) | 68 | 7 | 15 | 4 |
-| [Detection](#detection) | 101 | 13 | 18 | 16 |
+| [Console](#console) | 70 | 7 | 16 | 2 |
+| [Detection](#detection) | 105 | 13 | 22 | 15 |
 | [Inputs](#inputs) | 137 | 14 | 9 | 0 |
 | [Network](#network) | 44 | 1 | 5 | 0 |
 | [Rules](#rules) | 53 | 3 | 1 | 0 |
-| [Storage](#storage) | 81 | 3 | 3 | 2 |
+| [Storage](#storage) | 83 | 3 | 4 | 0 |
 | [Test tools](#test-tools) | 1 | 0 | 1 | 1 |
-| [Trust](#trust) | 48 | 4 | 8 | 2 |
-| all | 533 | 45 | 60 | 25 |
+| [Trust](#trust) | 52 | 4 | 7 | 1 |
+| all | 545 | 45 | 65 | 19 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -26,9 +26,8 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | id | bug | class | state |
 | --- | --- | --- | --- |
 | [V110](console/V110-reopening-is-not-withdrawn.md) | a vessel keeps a reopening that the console no longer derives | W | open |
-| [V132](console/V132-second-mute-hides-a-break-in.md) | a second mute hides a break-in that happened between two mutes | L | open |
-| [V135](console/V135-guarded-close-covers-a-late-login.md) | a guarded close covers an unseen login that is dated before the alert's last event | L | open |
 | [V139](console/V139-missing-sites-omits-an-incomplete-site.md) | `/v1/entity` omits an incomplete site from `missing_sites` once the entity has an event there | P | open |
+| [V132](console/V132-second-mute-hides-a-break-in.md) | a second mute hides a break-in that happened between two mutes | L | partly fixed |
 | [T68, J7](console/T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | partly fixed |
 | [T612](console/T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | partly fixed |
 | [V58](console/V58-problem-lost-after-restore.md) | after a console's restore, a problem's end and its next start are never sent | L | partly fixed |
@@ -51,6 +50,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T495](console/T495-voided-console-keeps-mutes.md) | `--void-history` of a console leaves its mutes and closes in force | S | limit |
 | [T498](console/T498-zero-page-checksum.md) | a restored backup has no page checksums, and a zeroed last sector passes its check | W | limit |
 | [Lead](console/lead-second-upgrade.md) | a console that goes back to 0.1 and is upgraded again revives old states | W | limit |
+| [V135](console/V135-guarded-close-covers-a-late-login.md) | a guarded close covers an unseen login that is dated before the alert's last event | L | fixed |
 | [K37](console/K37-alert-store-damage.md) | one flipped bit in the alert store stops or falsifies alerts | L | fixed |
 | [K38](console/K38-clock-step.md) | a clock step deletes a node's alerts and triage state | L | fixed |
 | [K41](console/K41-sampled-alert-at-output.md) | an output gets a sampled alert as unverified, and no update | W | fixed |
@@ -119,6 +119,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V124](console/V124-returning-node-repeats-mail.md) | a node that returns while one recipient is deferred mails the others again | P | fixed |
 | [V130](console/V130-repeated-logins-hide-a-host.md) | 256 later logins hide an entity's login to another host | L | fixed |
 | [V133](console/V133-one-close-sends-several-updates.md) | one close of an incident with over 32 accounts and hosts sends several updates | P | fixed |
+| [V147](console/V147-mark-of-a-pending-alert-is-lost.md) | the single-source mark of an alert that waits for its commit is lost | W | fixed |
 
 ## Detection
 
@@ -134,12 +135,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N152](detection/N152-further-simulator-seeds.md) | four of 250 seeds from 3000 on break a promise | W | open |
 | [N160](detection/N160-new-route-found-after-the-probe-timeout.md) | a side that needs over 2 s to find a route takes a connected site for unreachable | W | open |
 | [N161](detection/N161-mirror-answers-before-its-backlog.md) | a node that has just become a vessel's mirror answers without the vessel's recent events | W | open |
-| [N241](detection/N241-open-nodes-saturate-in-the-dense-fleet.md) | in the dense fleet the open nodes saturate, and alerts are minutes late | P | open |
-| [V125](detection/V125-missed-episode-of-two-vessels.md) | an episode of two vessels raises no alert in one simulated seed | L | open |
-| [V127](detection/V127-untraced-seeds-of-0.3.4.md) | four simulated seeds break a promise on 0.3.4 | W | open |
 | [V128](detection/V128-slow-alerts-among-200-nodes.md) | the slowest alert among 200 nodes with faults takes over 8 s | P | open |
 | [V141](detection/V141-storm-on-thin-links-delays-other-rules.md) | a storm on thin shore links delays another rule's alerts | P | open |
 | [V142](detection/V142-two-relay-names.md) | one host's events under two different relay names pass for two hosts | W | open |
+| [V152](detection/V152-verdicts-skip-the-only-open-node.md) | an alert never reaches the console through a site's only open node | L | open |
+| [V160](detection/V160-window-boundary-delays-alerts.md) | at the boundary of the weekly windows, the dense fleet's alerts take up to 70 s | P | open |
+| [N241](detection/N241-open-nodes-saturate-in-the-dense-fleet.md) | in the dense fleet the open nodes saturate, and alerts are minutes late | P | partly fixed |
+| [V125](detection/V125-missed-episode-of-two-vessels.md) | an episode of two vessels raises no alert in one simulated seed | P | partly fixed |
+| [V127](detection/V127-untraced-seeds-of-0.3.4.md) | four simulated seeds break a promise on 0.3.4 | W | partly fixed |
 | [N242](detection/N242-failing-seeds-of-0.3.3.md) | six new seeds break a promise on 0.3.3 | W | partly fixed |
 | [N81](detection/N81-relay-drops-toward-a-server.md) | a relay that silently drops one node's entries can hide a copy from the ring | W | partly fixed |
 | [N110](detection/N110-marginal-failover-latency.md) | the simulated p99 after the loss of an uplink's mirror is at its test's limit | P | partly fixed |
@@ -158,6 +161,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V17](detection/V17-proof-requests-collapse.md) | proof requests time out behind their own stale answers | H | partly fixed |
 | [V137](detection/V137-refuted-alias-hides-an-episode.md) | a refuted witness by host hides a true episode while the site with the originals is unreachable | W | partly fixed |
 | [V18](detection/V18-roles-move-under-their-own-load.md) | busy nodes and sites give up their roles, and their successors load everything again | H | partly fixed |
+| [V151](detection/V151-voided-sample-stays-unverified.md) | a sampled alert stays unverified after one of its sources is voided | P | partly fixed |
 | [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | limit |
 | [J6](detection/J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit |
 | [J14](detection/J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | limit |
@@ -272,6 +276,10 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V89](detection/V89-small-server-denies-copies.md) | a server that has deleted old evidence answers that its site has no copies | W | fixed |
 | [V153](detection/V153-site-given-up-before-its-servers-are-dialled.md) | a delegate gives a silent shore site up before it has dialled the site's servers | W | fixed |
 | [V109](detection/V109-standbys-repeat-a-busy-decider.md) | standbys repeat the work of a decider that is only busy | P | fixed |
+| [V143](detection/V143-unlogged-local-sample.md) | a feed server's unlogged sample cancels an episode of other sites | S | fixed |
+| [V144](detection/V144-default-of-a-quiet-counter.md) | a stalled uplink's default makes the fleet's keys candidates | H | fixed |
+| [V145](detection/V145-stale-feeds-after-a-heal.md) | owners keep the stale feeds of a cut for up to 50 s after its heal | H | fixed |
+| [V146](detection/V146-speculative-limit-drops-episodes.md) | stale speculative watches leave an episode to the vessel's upload | P | fixed |
 
 ## Inputs
 
@@ -559,14 +567,14 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [V126](storage/V126-refill-never-starts.md) | an emptied vessel got no refill in two simulated runs | L | open |
-| [V138](storage/V138-wiped-seed-claims-completeness.md) | a wiped seed that meets no member answers 0 with `complete: true` | W | open |
+| [V138](storage/V138-wiped-seed-claims-completeness.md) | a wiped seed that meets no member answers 0 with `complete: true` | W | partly fixed |
 | [V1](storage/V1-stand-ins-delete-unarchived-evidence.md) | stand-ins delete evidence that no archive has | L | partly fixed |
 | [V3](storage/V3-side-of-leaves-fills-its-disks.md) | a cut-off side of leaves fills its disks with history, and misses attacks | P | partly fixed |
 | [V26](storage/V26-empty-score-claims-completeness.md) | `/v1/score` is 0 with `complete: true`, in five ways | W | partly fixed |
 | [J4](storage/J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | limit |
 | [T250](storage/T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | limit |
 | [T551](storage/T551-emptied-vessel-serves-partial-scores.md) | an emptied vessel without an uplink serves scores that lack its earlier evidence | W | limit |
+| [V126](storage/V126-refill-never-starts.md) | an emptied vessel got no refill in two simulated runs | L | fixed |
 | [N221](storage/N221-wiped-vessel-serves-partial-blocks.md) | a wiped vessel serves an empty and then a partial list of blocks | P | fixed |
 | [J1](storage/J1-trusted-after-a-day.md) | a node trusts its own wrong clock after 24 hours | L | fixed |
 | [J5](storage/J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | fixed |
@@ -648,6 +656,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V28](storage/V28-score-omits-own-events.md) | a leaf's score omits the events that it has just acknowledged | W | fixed |
 | [V95](storage/V95-confirmed-time-keeps-old-error.md) | a corrected clock error stays in the confirmed time, so one site's later wrong clock deletes its evidence | L | fixed |
 | [V108](storage/V108-storm-stops-expiry-of-verdicts.md) | a storm stops the expiry of verdicts | P | fixed |
+| [V150](storage/V150-rebuilt-port-gets-former-members.md) | a port that is rebuilt with new nodes gets its former members back, and stays a minority | P | fixed |
 
 ## Test tools
 
@@ -662,12 +671,10 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | id | bug | class | state |
 | --- | --- | --- | --- |
 | [V118](trust/V118-wiped-first-port-serves-empty-list.md) | a wiped port whose `mesh.sites` lists no other shore site serves an empty block list | W | open |
-| [V136](trust/V136-deleted-response-logs-are-not-fetched-again.md) | after `duration` is lowered and restored, one process serves a partial list of blocks | L | open |
 | [V29](trust/V29-empty-block-list.md) | shore nodes with empty disks serve an empty block list | L | partly fixed |
 | [V37](trust/V37-voided-renewal.md) | a voided renewal is shown as done, and never repeated | W | partly fixed |
 | [V40](trust/V40-manual-steps.md) | five steps of the manual do not work as printed | P | partly fixed |
 | [V44](trust/V44-small-proof-blocks-nothing.md) | a verified alert of 50 events at busy collectors blocks nothing | L | partly fixed |
-| [V45](trust/V45-suppression-ends-before-block.md) | muted and single-source alerts block after `duration` is raised, or `respond` is added | W | partly fixed |
 | [V78](trust/V78-future-command-reverses-order.md) | one block dated by a fast clock reverses later commands of other values | L | partly fixed |
 | [V85](trust/V85-clock-step-drops-blocks.md) | a node whose clock steps ahead serves an empty block list | W | partly fixed |
 | [V98](trust/V98-leaf-clock-vote.md) | two holders with fast clocks make leaves with right clocks serve an empty block list | W | partly fixed |
@@ -675,6 +682,8 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [T40](trust/T40-revoked-server.md) | a revoked server confirms commands that never leave it | S | limit |
 | [T301](trust/T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | limit |
 | [T303](trust/T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S | limit |
+| [V136](trust/V136-deleted-response-logs-are-not-fetched-again.md) | after `duration` is lowered and restored, one process serves a partial list of blocks | L | fixed |
+| [V45](trust/V45-suppression-ends-before-block.md) | muted and single-source alerts block after `duration` is raised, or `respond` is added | W | fixed |
 | [N220](trust/N220-block-returns-after-unblock.md) | an automatic block that is dated ahead returns after its unblock | P | fixed |
 | [N230](trust/N230-node-revoked-while-down-stays-ready.md) | a node that was revoked while it was down stays ready, if it can dial no other site | P | fixed |
 | [K16](trust/K16-revocation-at-console.md) | revoking a node at the console loses its earlier evidence and alerts | L | fixed |
@@ -723,3 +732,5 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [V94](trust/V94-block-after-member-failure.md) | after one node fails, a second command takes 9 s to reach its neighbours | P | fixed |
 | [V100](trust/V100-revoked-decider-lifts-blocks.md) | revoking a node that only decided lifts its automatic blocks for good | L | fixed |
 | [V117](trust/V117-raised-duration-lifts-a-ban.md) | after a rule's `duration` is raised, a bouncer drops its automatic blocks at the former end | L | fixed |
+| [V148](trust/V148-bouncer-panics-on-503.md) | Debian's CrowdSec bouncer panics on any 503 | P | fixed |
+| [V149](trust/V149-new-fleet-without-console-serves-no-blocks.md) | a new fleet with one shore site and no console serves no block list | P | fixed |
