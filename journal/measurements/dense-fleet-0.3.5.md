@@ -87,6 +87,22 @@ The last machines are last because they have more work: after the heal three of 
 | 120 B | [a witness of 17 kB is checked twice](../design/cost-of-proofs.md), and there are still 1.1 summary records for each observation | smaller proofs, which are a new stored format |
 | 1 s by satellite | at sea the stage "stored" has a p50 of 0.47 s and a p99 of 1.25 s | the difference is about one round trip, which suggests lost packets. Not traced |
 
+## The last build
+
+7adae3f2 has neither the postponed history nor the limit on speculative watches. Only the fix of V153 followed it. The manual's table is from these two runs, with seeds 1481 and 1447.
+
+| | no fault | faults |
+| --- | --- | --- |
+| episodes; missed, false, duplicate | 41,920; 0 | 58,509; 0 |
+| detection p50, p90, p99, s (samples) | 0.20, 0.51, 1.06 (41,920) | 0.28, 0.58, 1.61 (11,453) |
+| stages ashore, p99, s: decided, stored, read | 0.32, 0.10, 0.03 | |
+| late alerts after the heal: half of the machines, 90%, the last, s | | 29, 37, 37 |
+| last acknowledgement after the load, likewise | 0.1, 0.1, 0.2 | 0.3, 5.2, 8.7 |
+| bytes to other sites for each observation, during the load | 160 | 212 |
+| % of core time: computing, kernel, disk, withheld, idle | 22, 12, 4, 4, 58 | 22, 11, 4, 5, 57 during the cut; 46, 17, 3, 3, 31 after it |
+
+From 140 to 180 s one protocol thread was at 92 to 99%, and four nodes declared themselves slow. That was not traced.
+
 ## Twice the rate, and history
 
 Both runs used the second build, without faults, for 120 s. The history was `--aged-millions 20 --continuing-keys 10000`, with the machines' clocks set so that the weekly windows ended after 60 s.
@@ -105,3 +121,27 @@ Nothing broke at twice the rate. The boundary is [V160](../bugs/detection/V160-w
 
 The smaller fleet met the goal of 2 s with faults. It has a tenth of the leaves, 45 delegates instead of 250, and none of the lines that match nothing. Does the whole fleet, on the
 smallest layout that gives each holder a core (120 machines, 562 cores), still list every episode within the goal?
+
+No. It lists every episode, which 0.3.3 had not done three minutes after the load, but its p99 is 21 s. The build was 7adae3f2, and the seed 1347. A first attempt was void: I had laid it out
+with `--whole-sites`, which put ports of 250 on machines of two cores.
+
+| | 0.3.3 | 0.3.5 |
+| --- | --- | --- |
+| episodes; not listed, false, duplicate | 62,063; 27,686, 0, 0 | 62,058; 0, 0, 0 |
+| detection p50, p90, p99, s | p50 0.67 and p99 43, of those listed | 0.30, 0.82, 21 (7,823 samples) |
+| planted: in a site; across sites; across a satellite, p99 | 110; 175; 215 of those listed | 107; 130; 55 |
+| late alerts after the heal: half of the machines, 90%, the last, s | unfinished | 79, 107, 156 |
+| membership whole after the heal, likewise | | 0.03, 1.4, 49 |
+| last acknowledgement after the load, likewise | | 1.5, 3.6, 6.0 |
+| verdicts; watches, for each episode | | 4.4; 11 |
+| bytes to other sites for each observation, during the load | 570 | 637 |
+| slow nodes declared | 321 | 239 |
+| % of core time: computing, kernel, disk, withheld, idle | | 26, 21, 5, 6, 42 during the cut; 41, 25, 3, 6, 25 after it |
+
+The p99 of each 22 s was under 1.5 s from 44 to 132 s, and 30 to 184 s from then on, which is before the heal. The number of nodes above 70% of a core grew from 10 to 33 during the cut, and to 64 after it.
+The busiest machines were then at 90%, with three threads waiting for every two cores in the fleet. I did not trace what starts the rise. The profiles at 110 s differ from the small fleet's in two ways:
+
+- The transport thread has 35% of the samples of the 15 busiest nodes, against 21%. An open node has a link to each of 250 delegates instead of 45, which probably makes its packets smaller.
+- Reports of progress grow with the number of deciders. `broadcast_progress` has 3% of those samples, and in a small sample of lightly loaded nodes `BusyDeciders::poll_timeout` and `take_expired_queues` had 15%.
+
+The number of delegates is the first thing to vary: the small fleet decided the same episodes with a fifth as many.
