@@ -199,3 +199,16 @@ Three testers, all models, tested 0.2.0 before the fixes, and five more tested t
 | median node, % of a core | 1.68, 1.65, 1.68 | 1.82, 1.82, 1.75 |
 | median node, MB | 35.5, 35.6, 35.6 | 37.0, 36.8, 36.9 |
 | last late alert, s | 4.4, 4.7, 4.9 | 4.4, 4.6, 4.9 |
+
+## Release 0.3.5
+
+Three independent tests, by models, tried the speed changes and the fixes on real processes, up to 9a01ecf9. They found V146 and V148 to V151. The fixes of those, of V147 and of V153 had no such test.
+Their leads, none traced:
+
+- In one run of 584 episodes, a ring alert from one vessel's evidence was not on board after 60 s. `notifier.rs` skips verdicts of one site.
+- Under faults, a third of the scores stayed incomplete, and an episode was missed after a flooded disk's loss in 1 of 8 tries. Release 0.3.4 gave a third, and 4 of 9.
+- By the dense fleet's profile, the console completes only about a fifth of the sampled alerts while the load lasts. Whether all are verified afterwards was checked only on a small fleet.
+- Seeds 920000 to 920099 list 3,650 episodes, against 3,808 on 0.3.4. Seed 930111 has a delay of 17 s.
+- Member lists are compared by their counts, so a rebuild of equal size leaves a stale copy at a console.
+
+The test of the WAL's restart became slightly weaker: it does not show the blocking checkpoint. Three tests of summaries now cover only an owner of the first rank.
